@@ -85,11 +85,11 @@ func (s *Sealer) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
 // Answer implements machine.Machine.
 func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
 	p := s.public.Load()
-	if _, ok := request.(*wire.StatusRequest); ok {
+	if r, ok := request.(*wire.StatusRequest); ok {
 		if waiting := s.Waiting(); waiting != "" {
 			return nil, wire.Failf(wire.Waiting, "%s", waiting)
 		}
-		return s.lookups.Status(&p.Present, from)
+		return s.lookups.Status(&p.Present, from, r)
 	} else if p.Shown == nil && (!from.IsSealer() || !asksForThePast(request)) {
 		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
 	}

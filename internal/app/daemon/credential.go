@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -24,6 +25,9 @@ const (
 	// A process that is out of service asks why after watchInterval, and once most sealers
 	// have answered ever less often, up to maxStandingInterval.
 	maxStandingInterval = 5 * time.Minute
+	// It waits standingGap longer for each process with a lower number. Each question is a handshake with
+	// every sealer, and all nodes are out of service together when roots are late, which it would make later.
+	standingGap = 10 * time.Millisecond
 )
 
 // loadCredential reads the identity file, and goes on watching it.
@@ -46,7 +50,7 @@ func (p *process) loadCredential(ctx context.Context) error {
 // watchStanding ends a process that was removed or replaced, which would
 // otherwise wait for ever for peers that refuse it.
 func (p *process) watchStanding(ctx context.Context, inService func() bool) {
-	for pause := watchInterval; wait.For(ctx, pause); {
+	for pause := watchInterval; wait.For(ctx, pause+standingDelay(p.Self.ID)); {
 		if inService() {
 			pause = watchInterval
 			continue
@@ -58,6 +62,8 @@ func (p *process) watchStanding(ctx context.Context, inService func() bool) {
 		}
 	}
 }
+
+func standingDelay(self wire.Peer) time.Duration { return time.Duration(self.Number()) * standingGap }
 
 func (p *process) stopForGood() {
 	p.Log.Error("stopping for good", "err", fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))

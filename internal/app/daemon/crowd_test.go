@@ -63,3 +63,26 @@ func TestSealersMessageOvertakesACrowdWhichKeepsItsOrder(t *testing.T) {
 		t.Errorf("heard %d of the crowd and the sealer after %d, want %d and %d", heard, overtookAt, crowd, crowdTurn)
 	}
 }
+
+func TestOnlyLargeChangesToTheMapWaitForTheirTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer(16 << 10)
+		for routes, wantPaced := range map[int]bool{10: false, 8192: true} {
+			began := time.Now()
+			_, err := p.answerAtOnce(t.Context(), func() (wire.Message, error) { return &wire.Map{Routes: make([]wire.Route, routes)}, nil })
+			if paced := time.Since(began) > 0; err != nil || paced != wantPaced {
+				t.Errorf("%d routes took %v, with %v", routes, time.Since(began), err)
+			}
+		}
+	})
+}
+
+func TestNodesWithLateRootsDoNotFloodTheSealersWithHandshakes(t *testing.T) {
+	perSecond := 0.0
+	for i := range 30_000 {
+		perSecond += 1 / (watchInterval + standingDelay(wire.Node(1+i))).Seconds()
+	}
+	if perSecond > 500 {
+		t.Errorf("30,000 nodes ask each sealer about their standing %.0f times a second", perSecond)
+	}
+}

@@ -155,8 +155,12 @@ func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 			defer e.repairs.take(r)()
 		}
 	}
-	if pacer == nil || !e.inCrowd(from) {
-		return answer(from, request)
+	prepare := func() (wire.Message, error) { return answer(from, request) }
+	switch {
+	case !e.inCrowd(from):
+		return prepare()
+	case pacer == nil:
+		return e.mapPacer.answerAtOnce(e.ctx, prepare)
 	}
-	return pacer.answer(e.ctx, func() (wire.Message, error) { return answer(from, request) })
+	return pacer.answer(e.ctx, prepare)
 }

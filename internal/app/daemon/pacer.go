@@ -76,11 +76,24 @@ func sizeOf(reply wire.Message) int {
 func listsEveryShard(request wire.Message) bool {
 	switch r := request.(type) {
 	case *wire.MapRequest:
-		return r.Since == 0
+		return r.Since == 0 && !r.IsPartial()
 	case *wire.EpochRequest:
 		return r.All
 	case *wire.StatusRequest:
-		return true
+		return !r.Sample
 	}
 	return false
+}
+
+// maxUnpacedEntries is the most changes to the map that are sent without a wait, as those of a failover must be.
+const maxUnpacedEntries = 1024
+
+// answerAtOnce is answer for a request whose reply is mostly small. After a long absence or a power cut,
+// the changes to the map are as many as its entries. Those are made again in their turn, so that none waits in memory.
+func (p *pacer) answerAtOnce(ctx context.Context, prepare func() (wire.Message, error)) (wire.Message, error) {
+	reply, err := prepare()
+	if changes, ok := reply.(*wire.Map); ok && changes.Entries() > maxUnpacedEntries {
+		return p.answer(ctx, prepare)
+	}
+	return reply, err
 }

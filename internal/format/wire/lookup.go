@@ -107,12 +107,23 @@ func (r *RootReply) Walk(c *codec.C) {
 	codec.Hashes(c, &r.Consistency)
 }
 
-// A MapRequest asks for what changed in the shard map after version Since; 0
-// asks for all of it.
-type MapRequest struct{ Since uint64 }
+// A MapRequest asks for what changed in the shard map after version Since; 0 asks for all of it.
+// With Keys or Peers it asks instead for the routes of those keys, and the addresses of their holders and of those peers.
+type MapRequest struct {
+	Since uint64
+	Keys  [][]byte
+	Peers []Peer
+}
+
+// IsPartial reports whether r names keys or peers.
+func (r *MapRequest) IsPartial() bool { return len(r.Keys)+len(r.Peers) > 0 }
 
 // Walk implements codec.Walker.
-func (r *MapRequest) Walk(c *codec.C) { codec.Uint(c, &r.Since) }
+func (r *MapRequest) Walk(c *codec.C) {
+	codec.Uint(c, &r.Since)
+	codec.Each(c, &r.Keys, (*codec.C).Bytes)
+	codec.Each(c, &r.Peers, codec.Uint[Peer])
+}
 
 // A Route says who holds a shard.
 type Route struct {
@@ -140,6 +151,9 @@ type Map struct {
 	Peers   []PeerInfo // nodes, removed ones too, and sealers
 }
 
+// Entries returns the number of m's routes and peers.
+func (m *Map) Entries() int { return len(m.Routes) + len(m.Peers) }
+
 // Walk implements codec.Walker.
 func (m *Map) Walk(c *codec.C) {
 	codec.Uint(c, &m.Version)
@@ -149,10 +163,14 @@ func (m *Map) Walk(c *codec.C) {
 
 // A StatusRequest asks for the cluster's health, which the leading sealer
 // knows from the nodes' reports. Any sealer answers it.
-type StatusRequest struct{}
+type StatusRequest struct {
+	// Sample asks only for the sealers that are down, and for one shard that has a quorum if any
+	// does. That does not grow with the registry, so every machine's probe may ask for it.
+	Sample bool
+}
 
 // Walk implements codec.Walker.
-func (*StatusRequest) Walk(*codec.C) {}
+func (r *StatusRequest) Walk(c *codec.C) { c.Bool(&r.Sample) }
 
 // ShardStatus is one shard's health and last known load, summed over its holders.
 type ShardStatus struct {

@@ -39,15 +39,11 @@ func (s *Server) lastMachineFault() string {
 }
 
 func (s *Server) askMachineFault() string {
-	status, err := s.cfg.Reads.Status()
+	status, peers, err := s.cfg.Reads.SampleStatus()
 	if err != nil {
 		return ""
 	}
-	m, err := s.cfg.Reads.Map(0)
-	if err != nil {
-		return ""
-	}
-	return machineFault(s.cfg.Self, s.cfg.Stuck != nil && s.cfg.Stuck(), status, m.Peers)
+	return machineFault(s.cfg.Self, s.cfg.Stuck != nil && s.cfg.Stuck(), status, peers)
 }
 
 type machineWatch struct {

@@ -18,18 +18,20 @@ import (
 )
 
 // This file knows who holds what. A Notice covers only the node's own shards,
-// so the whole map is fetched from a sealer: when somebody needs it, and at a slow
-// pace in any case, so that routing goes on when no sealer answers.
+// so the whole map is fetched from a sealer at a slow pace, and routing goes on when no sealer answers.
+//
+// A fault makes every node's map old, and sends readers to nodes that they would otherwise not ask. Fetching or
+// updating a map costs as much as it has entries, so one reader must not cause that. The node passes each reader's
+// own question on instead, until those have cost as much as the map (journal/work-that-grows-with-the-nodes.md).
 
 const (
 	// mapRetryInterval is the least time between two fetches of the map.
 	mapRetryInterval = 100 * time.Millisecond
 	// A sealer that was too busy is left alone for one to two times mapBusyInterval.
 	mapBusyInterval = 2 * time.Second
-	// A node without the map passes on changes of up to maxPassedOn routes and
-	// peers in all. Each request counts as passOnCost more.
-	maxPassedOn = 4096
-	passOnCost  = 64
+	// A question that is passed on costs as much as passOnCost entries of the map, beside those
+	// in its answer. A node that has no map takes that to have unknownEntries.
+	passOnCost, unknownEntries = 64, 4096
 	// All nodes together ask the sealers for one map in mapGap, unless readers need it sooner.
 	// No node asks more often than once in minMapRest.
 	mapGap, minMapRest = 100 * time.Millisecond, time.Second
@@ -54,8 +56,11 @@ type shardMap struct {
 
 // with returns m after changes.
 func (m *shardMap) with(changes *wire.Map) *shardMap {
-	next := &shardMap{version: changes.Version, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
-	maps.Copy(next.peers, m.peers)
+	next := &shardMap{version: changes.Version, peers: m.peers}
+	if len(changes.Peers) > 0 {
+		next.peers = make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))
+		maps.Copy(next.peers, m.peers)
+	}
 	for _, p := range changes.Peers {
 		next.peers[p.ID] = dated[wire.PeerInfo]{p, changes.Version}
 	}
@@ -97,12 +102,20 @@ type directory struct {
 	fetching sync.Mutex
 	retryAt  time.Time
 	err      error // of the last fetch
-	passedOn int
+	// passedOn is what the readers' questions have cost since the last fetch, in entries.
+	passedOn atomic.Int64
+	// part is the answer to the last partial request. It serves the rest of that reader's refusal.
+	part atomic.Pointer[partOfMap]
 
 	statusMu      sync.Mutex
 	status        *wire.Status
 	statusErr     error
 	statusExpires time.Time
+}
+
+type partOfMap struct {
+	*shardMap
+	until time.Time
 }
 
 // atHand returns the best map that needs no request, or nil.
@@ -120,6 +133,7 @@ func (d *directory) fetch(s *Service, ask func(*Service, wire.Message) (*wire.Ma
 	for err == nil {
 		m := d.current.Load()
 		if m != nil && m.version >= changes.Version || d.current.CompareAndSwap(m, cmp.Or(m, &shardMap{}).with(changes)) {
+			d.passedOn.Store(0)
 			break
 		}
 	}
@@ -142,46 +156,81 @@ func (s *Service) KeepMap() time.Duration {
 	return max(minMapRest, time.Duration(len(d.current.Load().peers))*mapGap)
 }
 
-// shardMap returns the newest map that can be had. With the sealers out of
-// reach that is an old one, and only one caller at a time waits for them.
+// shardMap returns the newest whole map that can be had.
 func (s *Service) shardMap() (*shardMap, error) {
+	_, m, err := s.answerOrMap(nil)
+	return m, err
+}
+
+// answerOrMap returns a sealer's answer to a question, if passing that on is the cheaper way, or else the newest map that can
+// be had. With the sealers out of reach that is an old one, and only one caller at a time waits for them. question may be nil.
+func (s *Service) answerOrMap(question *wire.MapRequest) (answer *wire.Map, _ *shardMap, _ error) {
 	d := &s.directory
 	v, m := s.view.Load(), d.atHand()
 	if s.fresh(d.current.Load(), v) || m != nil && (v.empty() || v.hearsay) {
-		return m, nil
+		return nil, m, nil
 	}
+	costs, entries := d.passedOn.Add(passOnCost), unknownEntries
 	if m == nil {
 		d.fetching.Lock()
-	} else if !d.fetching.TryLock() {
-		return m, nil
+	} else if entries = len(m.routes) + len(m.peers); !d.fetching.TryLock() {
+		return nil, m, nil
 	}
 	defer d.fetching.Unlock()
 	if m = d.current.Load(); !s.fresh(m, v) && !s.cfg.Now().Before(d.retryAt) {
-		d.err = d.fetch(s, ask[*wire.Map])
+		if question == nil || costs > int64(entries) {
+			d.err = d.fetch(s, ask[*wire.Map])
+		} else if answer, d.err = ask[*wire.Map](s, question); d.err == nil {
+			d.passedOn.Add(int64(answer.Entries()))
+			return answer, nil, nil
+		}
 		d.retryAt = s.cfg.Now().Add(mapRetryInterval)
 		if refusal, ok := errors.AsType[*httpwire.Error](d.err); ok && refusal.Code == httpwire.Overloaded {
 			d.retryAt = d.retryAt.Add(mapBusyInterval + rand.N(mapBusyInterval))
 		}
 	}
 	if m = d.atHand(); m == nil {
-		return nil, d.err
+		return nil, nil, d.err
 	}
-	return m, nil
+	return nil, m, nil
+}
+
+// mapWith returns the newest map that can be had of what a partial request names, or nil. It may have nothing else.
+func (s *Service) mapWith(question *wire.MapRequest) *shardMap {
+	d := &s.directory
+	if p := d.part.Load(); p != nil && p.version >= s.mapVersion(s.view.Load()) && s.cfg.Now().Before(p.until) && p.answers(question) {
+		return p.shardMap
+	}
+	answer, m, _ := s.answerOrMap(question) // The caller names nobody.
+	if answer != nil {
+		m = new(shardMap).with(answer)
+		d.part.Store(&partOfMap{m, s.cfg.Now().Add(mapRetryInterval)})
+	}
+	return m
+}
+
+// answers reports whether m has all that a partial request names.
+func (m *shardMap) answers(question *wire.MapRequest) bool {
+	lacksKey := func(key []byte) bool { r := m.route(key); return r.Members == nil || !page.Within(key, r.Lo, r.Hi) }
+	lacksPeer := func(p wire.Peer) bool { _, ok := m.peers[p]; return !ok }
+	return !slices.ContainsFunc(question.Keys, lacksKey) && !slices.ContainsFunc(question.Peers, lacksPeer)
 }
 
 // Map returns the routes and peers that changed after version since, and
 // perhaps more; since 0 asks for all. The caller must not change them.
 func (s *Service) Map(since uint64) (*wire.Map, error) {
-	if v := s.view.Load(); since > 0 && s.directory.current.Load() == nil && !v.hearsay {
-		if changes := s.mapChanges(since); changes != nil {
-			return changes, nil
+	var question *wire.MapRequest
+	if v := s.view.Load(); since > 0 && !v.hearsay {
+		if s.directory.current.Load() == nil && since >= s.mapVersion(v) && !s.behind(v) {
+			return &wire.Map{Version: s.mapVersion(v)}, nil
 		}
+		question = &wire.MapRequest{Since: since}
 	}
-	m, err := s.shardMap()
-	if err != nil {
-		return nil, err
+	answer, m, err := s.answerOrMap(question)
+	if m != nil {
+		answer = m.changes(since)
 	}
-	return m.changes(since), nil
+	return answer, err
 }
 
 // changes returns what changed in m after a version, or all of it after 0.
@@ -204,29 +253,6 @@ func (m *shardMap) changes(since uint64) *wire.Map {
 	return out
 }
 
-// mapChanges answers a client that polls for changes without fetching the whole
-// map, which every node of a large cluster would soon have done. It returns nil
-// once that would be the cheaper way.
-func (s *Service) mapChanges(since uint64) *wire.Map {
-	if v := s.view.Load(); !v.empty() && since >= s.mapVersion(v) && !s.behind(v) {
-		return &wire.Map{Version: s.mapVersion(v)}
-	}
-	d := &s.directory
-	d.fetching.Lock()
-	defer d.fetching.Unlock()
-	if d.passedOn >= maxPassedOn {
-		return nil
-	}
-	d.passedOn += passOnCost
-	changes, err := ask[*wire.Map](s, &wire.MapRequest{Since: since})
-	if err != nil {
-		d.passedOn = maxPassedOn
-		return nil
-	}
-	d.passedOn += len(changes.Routes) + len(changes.Peers)
-	return changes
-}
-
 // Status returns the cluster's health. The caller must not change it.
 func (s *Service) Status() (*wire.Status, error) {
 	d := &s.directory
@@ -237,6 +263,12 @@ func (s *Service) Status() (*wire.Status, error) {
 		d.statusExpires = s.cfg.Now().Add(statusLifetime)
 	}
 	return d.status, d.statusErr
+}
+
+// SampleStatus returns the part of Status that wire.StatusRequest calls a sample, and where this node and the sealers are.
+func (s *Service) SampleStatus() (*wire.Status, []wire.PeerInfo, error) {
+	status, err := ask[*wire.Status](s, &wire.StatusRequest{Sample: true})
+	return status, slices.Collect(maps.Values(s.view.Load().peers)), err
 }
 
 // Primary returns the node that leads key's shard, as far as this one knows.
@@ -258,8 +290,8 @@ func (s *Service) Address(p wire.Peer) (httpwire.Node, bool) {
 	if info, ok := s.view.Load().peers[p]; ok {
 		return httpwire.NodeOf(info), true
 	}
-	m, err := s.shardMap()
-	if err != nil {
+	m := s.mapWith(&wire.MapRequest{Peers: []wire.Peer{p}})
+	if m == nil {
 		return httpwire.Node{}, false
 	}
 	info, ok := m.peers[p]
@@ -274,7 +306,8 @@ func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 		holders := h.holders.Load()
 		return holders.Route, holders.leaving
 	}
-	if m, err := s.shardMap(); err == nil {
+	// A request to a sealer may outlast the call.
+	if m := s.mapWith(&wire.MapRequest{Keys: [][]byte{bytes.Clone(key)}}); m != nil {
 		route = m.route(key)
 	}
 	return route, nil

@@ -338,7 +338,7 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 		}
 		for rank, p := range shard.Followers() {
 			n, ok := t.up(s, p)
-			healthy := ok && n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch
+			healthy := ok && n.keepsUp(s, shard)
 			// A learner that has yet to hear of the shard does not name it as unready either.
 			learned := rank < len(shard.Members)+len(shard.Learners) && (n.epoch == s.Epoch || all[i].Repair == wire.RepairStandby)
 			if healthy && (rank < len(shard.Members) || learned) {
@@ -363,6 +363,30 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 		}
 	}
 	return used
+}
+
+// keepsUp reports whether a node that is up holds a shard's sealed cut.
+func (n *node) keepsUp(s *ledger.State, shard *ledger.Shard) bool {
+	return n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch
+}
+
+// FirstWithQuorum returns one shard that has two healthy members, or none. It says only how many that has.
+func (t *Tracker) FirstWithQuorum(s *ledger.State) []wire.ShardStatus {
+	for _, shard := range s.Shards {
+		if !shard.InRoot() {
+			continue
+		}
+		status := wire.ShardStatus{Load: wire.Load{Shard: shard.Shard}}
+		for _, p := range shard.Members {
+			if n, ok := t.up(s, p); ok && n.keepsUp(s, shard) {
+				status.Healthy++
+			}
+		}
+		if status.Healthy >= 2 {
+			return []wire.ShardStatus{status}
+		}
+	}
+	return nil
 }
 
 // addLoads adds a node's loads. A shard's size comes from the newest report of it,

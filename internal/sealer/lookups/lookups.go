@@ -51,10 +51,11 @@ type Service struct {
 	mapsMu sync.Mutex
 	maps   map[uint64]wire.Message // of mapsOf, by the version asked from
 	mapsOf uint64
-}
 
-// maxMaps bounds the cached replies to MapRequests.
-const maxMaps = 64
+	sampleMu sync.Mutex
+	sample   []wire.ShardStatus // of sampleOf
+	sampleOf *Present
+}
 
 // New returns a Service with empty caches.
 func New(env machine.Env, config Config) *Service {
@@ -84,6 +85,9 @@ func (s *Service) Answer(p *Present, from wire.Peer, request wire.Message) (wire
 		}
 		return s.askLeader(p, from, r)
 	case *wire.MapRequest:
+		if r.IsPartial() {
+			return answerPartOfMap(p, r)
+		}
 		return s.answerMap(p.State, r.Since), nil
 	}
 	if !from.IsSealer() {
@@ -149,41 +153,6 @@ func (s *Service) answerRoot(p *Present, r *wire.RootRequest) (wire.Message, err
 	}
 	reply.Consistency, err = rootlog.ProveConsistency(r.OldSize, r.NewSize, eitherHashes{s.history.tail, s.config.Roots})
 	return reply, err
-}
-
-// answerMap scans the whole map, but once for all who ask the same.
-func (s *Service) answerMap(state *ledger.State, since uint64) wire.Message {
-	if since >= state.MapVersion {
-		return &wire.Map{Version: state.MapVersion}
-	}
-	s.mapsMu.Lock()
-	defer s.mapsMu.Unlock()
-	if s.mapsOf != state.MapVersion || len(s.maps) >= maxMaps {
-		s.mapsOf, s.maps = state.MapVersion, map[uint64]wire.Message{}
-	}
-	if m := s.maps[since]; m != nil {
-		return m
-	}
-	m := &wire.Map{Version: state.MapVersion}
-	for _, shard := range state.Shards {
-		if shard.InRoot() && shard.MapVersion > since {
-			m.Routes = append(m.Routes, wire.Route{
-				Shard: shard.Shard, Lo: shard.Lo, Hi: shard.Hi, Primary: shard.Primary, Members: shard.Members, Mirrors: shard.Mirrors,
-			})
-		}
-	}
-	for _, n := range state.Nodes {
-		if n != nil && n.MapVersion > since {
-			m.Peers = append(m.Peers, n.PeerInfo)
-		}
-	}
-	if state.SealersVersion > since {
-		m.Peers = append(m.Peers, state.Sealers...)
-	}
-	if s.maps[since] = m; since == 0 {
-		s.maps[since] = m.Pack()
-	}
-	return s.maps[since]
 }
 
 func (s *Service) answerCuts(p *Present, r *wire.CutsRequest) (wire.Message, error) {

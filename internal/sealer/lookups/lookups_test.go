@@ -66,13 +66,13 @@ func TestAFollowerPassesOnOnlyWhatANodeMayAskTheLeader(t *testing.T) {
 		asked = append(asked, to)
 		return new(wire.Status), nil
 	}
-	if _, err := s.Status(p, wire.Sealer(3)); !failsWith(err, wire.Unavailable) {
+	if _, err := s.Status(p, wire.Sealer(3), new(wire.StatusRequest)); !failsWith(err, wire.Unavailable) {
 		t.Errorf("a sealer's question gives %v", err)
 	}
 	if _, err := s.Answer(p, wire.Node(1), &wire.ExpendableRequest{}); !failsWith(err, wire.Denied) {
 		t.Errorf("a sealer's question from a node gives %v", err)
 	}
-	if _, err := s.Status(p, wire.Node(1)); err != nil || !slices.Equal(asked, []wire.Peer{p.Leader}) {
+	if _, err := s.Status(p, wire.Node(1), new(wire.StatusRequest)); err != nil || !slices.Equal(asked, []wire.Peer{p.Leader}) {
 		t.Errorf("it has asked %v, with %v, want the leader once", asked, err)
 	}
 }
@@ -98,5 +98,33 @@ func TestNodesAndArchivesAreToldTheSameLaterHolders(t *testing.T) {
 	}
 	if len(forArchive.Peers) != 4 || len(s.Cached(epochs).Shards[0].Leaving) != 0 {
 		t.Errorf("an archive gets %d addresses, want 4, and the cached epoch unchanged", len(forArchive.Peers))
+	}
+}
+
+func TestAPartOfTheMapNamesTheOwnerOfAKeyEvenBeforeItsEpochIsShown(t *testing.T) {
+	s, p, _ := serving(t)
+	wantPart := func(key string, shard uint32, peers ...wire.Peer) {
+		t.Helper()
+		m, err := wire.As[*wire.Map](s.Answer(p, wire.Node(1), &wire.MapRequest{Keys: [][]byte{[]byte(key)}, Peers: []wire.Peer{4, 99}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got []wire.Peer
+		for _, info := range m.Peers {
+			got = append(got, info.ID)
+		}
+		if len(m.Routes) != 1 || m.Routes[0].Shard != shard || !slices.Equal(got, peers) {
+			t.Errorf("key %q: got the routes %+v and the peers %v, want shard %d and %v", key, m.Routes, got, shard, peers)
+		}
+	}
+	wantPart("", 0, 1, 2, 3, 4)
+	left, right, now := *p.State.Shard(0), *p.State.Shard(0), *p.State
+	left.Hi, right.Lo, right.Shard, right.Members = []byte("b"), []byte("b"), uint32(len(now.Shards)), []wire.Peer{2, 3, 4}
+	now.Shards = slices.Concat([]*ledger.Shard{&left}, now.Shards[1:], []*ledger.Shard{&right})
+	p.State = &now
+	wantPart("a", 0, 1, 2, 3, 4)
+	wantPart("b", right.Shard, 2, 3, 4)
+	if _, err := s.Answer(p, wire.Node(1), &wire.MapRequest{Keys: make([][]byte, 1000)}); !failsWith(err, wire.Invalid) {
+		t.Errorf("a request for a thousand keys gives %v", err)
 	}
 }

@@ -19,11 +19,13 @@ func (s *Service) Missing(p *Present) []wire.Peer {
 }
 
 // Status answers a StatusRequest, or asks the leader. Unlike Answer, it may be called before an epoch is shown.
-func (s *Service) Status(p *Present, from wire.Peer) (wire.Message, error) {
+func (s *Service) Status(p *Present, from wire.Peer, r *wire.StatusRequest) (wire.Message, error) {
 	self, health := s.config.Self, s.config.Health
 	switch {
 	case p.Shown == nil && (p.Leader == 0 || p.Leader == self):
 		return nil, wire.Failf(wire.Unavailable, "%v is starting", self)
+	case p.Informed && p.Shown != nil && r.Sample:
+		return &wire.Status{Epoch: p.Shown.State.Epoch, Leader: self, Down: p.Idle, Shards: s.sampleShard(p)}, nil
 	case p.Informed && p.Shown != nil:
 		nodes, _ := health.Nodes(p.State)
 		status := &wire.Status{
@@ -36,7 +38,18 @@ func (s *Service) Status(p *Present, from wire.Peer) (wire.Message, error) {
 		setAbsorbedApart(p.State, status)
 		return status, nil
 	}
-	return s.askLeader(p, from, &wire.StatusRequest{})
+	return s.askLeader(p, from, r)
+}
+
+// sampleShard returns a shard that has a quorum, or none. To find that there is none
+// means looking at all, which is done once for all who ask about the same Present.
+func (s *Service) sampleShard(p *Present) []wire.ShardStatus {
+	s.sampleMu.Lock()
+	defer s.sampleMu.Unlock()
+	if s.sampleOf != p {
+		s.sampleOf, s.sample = p, s.config.Health.FirstWithQuorum(p.State)
+	}
+	return s.sample
 }
 
 // askLeader passes a node's question on. A sealer has asked the one that it takes for the leader, and is to try again.

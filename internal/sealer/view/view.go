@@ -23,14 +23,12 @@ type View struct {
 	Top    *commitment.Top
 	// openings are those that the nodes were expected to need, by shard number.
 	openings []commitment.Opening
-	// byStart has the absorbed shards too.
-	byStart func() []*ledger.Shard
+	// byStart is byKey with the absorbed shards too.
+	byKey, byStart func() []*ledger.Shard
 }
 
-// ByKey returns the shards that are in the root, in order.
-func (v *View) ByKey() []*ledger.Shard {
-	return slices.DeleteFunc(slices.Clone(v.byStart()), (*ledger.Shard).Absorbed)
-}
+// ByKey returns the shards that are in the root, in order. The caller must not change the list.
+func (v *View) ByKey() []*ledger.Shard { return v.byKey() }
 
 // Derive makes the view of shards from any other. It runs in a job.
 func Derive(env machine.Env, from *View, shards []*ledger.Shard) *View {
@@ -48,11 +46,13 @@ func Derive(env machine.Env, from *View, shards []*ledger.Shard) *View {
 			changes = append(changes, TopChange(shard))
 		}
 	}
-	return &View{Shards: shards, Top: from.Top.UpdateOn(env.Parallel, changes), byStart: sync.OnceValue(func() []*ledger.Shard {
+	byStart := sync.OnceValue(func() []*ledger.Shard {
 		used := slices.DeleteFunc(slices.Clone(shards), func(s *ledger.Shard) bool { return s == nil })
 		slices.SortFunc(used, func(a, b *ledger.Shard) int { return bytes.Compare(a.Lo, b.Lo) })
 		return used
-	})}
+	})
+	byKey := sync.OnceValue(func() []*ledger.Shard { return slices.DeleteFunc(slices.Clone(byStart()), (*ledger.Shard).Absorbed) })
+	return &View{Shards: shards, Top: from.Top.UpdateOn(env.Parallel, changes), byKey: byKey, byStart: byStart}
 }
 
 // TopChange returns the change that puts a shard into the top sums.
@@ -110,5 +110,5 @@ func (v *View) Asked(r *wire.EpochRequest, used func(uint32) bool) []uint32 {
 
 // WithoutOpenings returns a copy that takes less memory.
 func (v *View) WithoutOpenings() *View {
-	return &View{Shards: v.Shards, Top: v.Top, byStart: v.byStart}
+	return &View{Shards: v.Shards, Top: v.Top, byKey: v.byKey, byStart: v.byStart}
 }

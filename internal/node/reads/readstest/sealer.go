@@ -144,11 +144,7 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 	case *wire.ArchivesRequest:
 		return c.Archives, nil
 	case *wire.MapRequest:
-		m := &wire.Map{Version: c.mapVersion, Peers: slices.Clone(c.peers)}
-		for _, s := range c.inRoot() {
-			m.Routes = append(m.Routes, wire.Route{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Primary: s.Primary, Members: s.Members})
-		}
-		return m, nil
+		return c.answerMap(r), nil
 	case *wire.StatusRequest:
 		status := &wire.Status{Epoch: newest, Leader: wire.Sealer(1)}
 		for _, s := range c.inRoot() {
@@ -157,6 +153,19 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 		return status, nil
 	}
 	return nil, &wire.Failure{Code: wire.Invalid, Detail: "unknown request"}
+}
+
+// answerMap gives the whole map for any changes.
+func (c *Cluster) answerMap(r *wire.MapRequest) *wire.Map {
+	m, named := &wire.Map{Version: c.mapVersion}, slices.Clone(r.Peers)
+	for _, s := range c.inRoot() {
+		if !r.IsPartial() || slices.ContainsFunc(r.Keys, s.Covers) {
+			m.Routes = append(m.Routes, wire.Route{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Primary: s.Primary, Members: s.Members})
+			named = append(named, s.Members...)
+		}
+	}
+	m.Peers = slices.DeleteFunc(slices.Clone(c.peers), func(p wire.PeerInfo) bool { return r.IsPartial() && !slices.Contains(named, p.ID) })
+	return m
 }
 
 func (c *Cluster) answerTile(tile tlog.Tile) (_ wire.Message, err error) {
