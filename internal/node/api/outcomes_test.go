@@ -22,8 +22,13 @@ type outcomes struct{}
 func (*outcomes) Newest() (uint64, <-chan struct{}) { return 1, nil }
 
 func (*outcomes) ProveDecided(items []httpwire.Inquired, epoch uint64) httpwire.Proven {
-	return httpwire.Proven{Statement: []byte{byte(epoch)}, Proof: codec.Append(nil, &httpwire.Inquiry{Items: items})}
+	return httpwire.Proven{Statement: []byte{byte(epoch)}, Proof: codec.Append(nil, new(echo(items)))}
 }
+
+// An echo is an Inquiry of any length, since one frame may decide more writes than a client may ask about.
+type echo []httpwire.Inquired
+
+func (e *echo) Walk(c *codec.C) { codec.List(c, (*[]httpwire.Inquired)(e)) }
 
 func (o *outcomes) Inquire(items []httpwire.Inquired, slow func() error) (httpwire.Proven, error) {
 	if key := string(items[0].Key); key >= "g" && key < "n" {
@@ -85,17 +90,17 @@ func TestAStreamsProofComesNoLaterThanTheResultsThatItCovers(t *testing.T) {
 		_, err := st.Write(httpwire.AppendFrame(nil, &httpwire.Writes{Writes: sent[m]}))
 		check(t, err)
 	}
-	var proven httpwire.Inquiry
+	var proven echo
 	for left := messages * each; left > 0; {
 		var frame httpwire.ProvenProgress
 		if check(t, httpwire.ReadFrame(st.in, httpwire.MaxProvenProgressBytes, &frame)); frame.Proof != nil {
-			proven = httpwire.Inquiry{}
+			proven = nil
 			check(t, codec.Decode(frame.Proof, &proven))
 		}
 		for _, run := range frame.Runs {
 			for _, w := range sent[run.Message][run.First:][:run.Count] {
 				want := inquired(w)
-				if left--; !slices.ContainsFunc(proven.Items, func(q httpwire.Inquired) bool { return q.Fingerprint == want.Fingerprint && bytes.Equal(q.Key, w.Key) }) {
+				if left--; !slices.ContainsFunc(proven, func(q httpwire.Inquired) bool { return q.Fingerprint == want.Fingerprint && bytes.Equal(q.Key, w.Key) }) {
 					t.Fatalf("the newest proof lacks %s", w.Key)
 				}
 			}

@@ -25,9 +25,10 @@ const (
 
 // A survey is the last look at the whole registry.
 type survey struct {
-	mu    sync.Mutex
-	at    time.Time
-	facts *leave.Facts
+	mu        sync.Mutex
+	at        time.Time
+	facts     *leave.Facts
+	nextMayGo func(asker wire.Peer) error // by facts
 	// oldest is the epoch of the oldest report that facts rest on.
 	oldest uint64
 	// wholeAt has the last epoch in which all of a shard's members were found healthy.
@@ -76,7 +77,7 @@ func (d *Desk) nextMayGo(ctx context.Context, asker wire.Peer) (wire.Message, er
 		asking.Wait()
 		s.take(facts)
 	}
-	return objection(s.oldest, s.facts.NextMayGo(asker))
+	return objection(s.oldest, s.nextMayGo(asker))
 }
 
 // askArchives returns what those that are up may still copy. It matters only beside damage or a partial epoch.
@@ -114,7 +115,7 @@ func (s *survey) take(f *leave.Facts) {
 			oldest = min(oldest, a.Seen)
 		}
 	}
-	s.at, s.facts, s.oldest = time.Now(), f, oldest
+	s.at, s.facts, s.nextMayGo, s.oldest = time.Now(), f, f.NextMayGoForAny(), oldest
 }
 
 // askEach puts a request to some peers at once. It returns the replies and the refusals that come within sealersWait.

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -69,12 +70,39 @@ func (f *Facts) MayGo(how Manner, peers ...wire.Peer) error {
 }
 
 // NextMayGo returns why some failure domain cannot be stopped after that of last, which has just returned, or nil.
-func (f *Facts) NextMayGo(last wire.Peer) error {
+func (f *Facts) NextMayGo(last wire.Peer) error { return f.NextMayGoForAny()(last) }
+
+// NextMayGoForAny returns NextMayGo for facts that no longer change. It goes through the
+// domains only once, since after a power cut every machine asks.
+func (f *Facts) NextMayGoForAny() func(last wire.Peer) error {
+	awaited := map[string]error{}
 	for _, e := range f.Status.Awaited {
-		if f.domainOf(e.Node) == f.domainOf(last) {
-			return uncopied(&e)
+		if domain := f.domainOf(e.Node); awaited[domain] == nil {
+			awaited[domain] = uncopied(&e)
 		}
 	}
+	needed := sync.OnceValue(f.firstNeeded)
+	return func(last wire.Peer) error {
+		if err := awaited[f.domainOf(last)]; err != nil {
+			return err
+		}
+		for _, d := range needed() {
+			if !slices.Contains(d.peers, last) {
+				return d.why
+			}
+		}
+		return nil
+	}
+}
+
+// A neededDomain is one that cannot be stopped.
+type neededDomain struct {
+	peers []wire.Peer
+	why   error
+}
+
+// firstNeeded returns up to two such domains, so that one is not the asker's own.
+func (f *Facts) firstNeeded() (needed []neededDomain) {
 	// Most shards lack nothing, and would be looked at once for each domain.
 	few, status := *f, *f.Status
 	status.Shards = slices.DeleteFunc(slices.Concat(status.Shards, status.Absorbed), func(s wire.ShardStatus) bool {
@@ -82,14 +110,13 @@ func (f *Facts) NextMayGo(last wire.Peer) error {
 	})
 	few.Status, status.Absorbed = &status, nil
 	for _, peers := range f.Domains() {
-		if slices.Contains(peers, last) {
-			continue
-		}
 		if err := few.MayGo(Stopped, peers...); err != nil {
-			return fmt.Errorf("without %v, %w", wire.Names(peers), err)
+			if needed = append(needed, neededDomain{peers, fmt.Errorf("without %v, %w", wire.Names(peers), err)}); len(needed) == 2 {
+				break
+			}
 		}
 	}
-	return nil
+	return needed
 }
 
 func (f *Facts) domainOf(p wire.Peer) string {

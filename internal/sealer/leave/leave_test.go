@@ -163,3 +163,18 @@ func TestAnArchiveWaitsForOneThatStillCopiesWhatAnotherHasGivenUp(t *testing.T) 
 		expect(t, name, f.MayGo(Stopped, wire.Archive(1)), test.want)
 	}
 }
+
+// BenchmarkEveryMachineAsks is what one survey costs a sealer after a power cut, when each machine runs ready.
+func BenchmarkEveryMachineAsks(b *testing.B) {
+	const machines = 1000
+	f := registry(machines, 5)
+	f.State.Committee.Keepers = f.State.Committee.Keepers[:24]
+	for b.Loop() {
+		nextMayGo := f.NextMayGoForAny()
+		for i := range machines {
+			if err := nextMayGo(wire.Node(1 + i)); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+}
