@@ -167,6 +167,26 @@ func TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed(t *testing.T) {
 	}
 }
 
+// Backups call a signature expired before they judge its write, and a later deadline would put the refusal off by half a minute.
+func TestAnObjectionIsAppealedBeforeItsDeadlinePasses(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, fruit)
+	f.stopped = true
+	f.tick(t, 2*time.Second)
+	f.setAll(faults{write: answer(wire.Refused, wire.BadInput), appeal: func(w wire.Write) wire.Result {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if w.Proof.Group.Deadline < f.beat {
+			return refusal(wire.Expired)
+		}
+		return refusal(wire.BadInput)
+	}})
+	got := must(f.client(client.Options{WritePatience: time.Hour}).Put(t.Context(), []byte("a"), nil))
+	if got.Outcome != client.Refused || got.Reason != client.BadInput || got.ID.Deadline >= verify.AppealBeats {
+		t.Errorf("got %+v, want it refused under its first deadline", got)
+	}
+}
+
 func TestAnAppealOutlastsACensorOnlyIfTheBackupsWouldTakeIt(t *testing.T) {
 	for reason, extends := range map[wire.Reason]bool{wire.NoQuorum: false, wire.Forbidden: false, wire.Expired: true} {
 		t.Run(reason.String(), func(t *testing.T) {

@@ -188,8 +188,8 @@ func (p *pending) record(v verdict, each time.Duration, date outcomes.Date) (ret
 	case revived:
 		p.detours = 0
 		return each > 0
-	case v.reason.isObjection() && (!t.live || date.IsPast(t.deadline)):
-		giveUpAt = 0
+	case v.reason.isObjection() && (!t.live || date.Deadline(0)+date.Span()/2 >= t.deadline):
+		giveUpAt = 0 // The backups can uphold it only while the signature is good.
 	case v.reason == NoQuorum && date.Deadline(0) > t.deadline+date.Span()/2:
 		giveUpAt = min(giveUpAt, p.startedAt+each) // Its refusal can soon be proven, and the appeal comes first.
 	}

@@ -46,7 +46,7 @@ Writes go together by node, 4,096 to a request and eight requests at a time, so 
 
 - At first a verdict counted as decided by its outcome and reason, and the proof was checked beside that. A primary could answer `unknown` with the reason `condition_failed`, or refuse a stream with that code, and the result then looked proven. Now a flag that only a proof sets decides.
 - A statement was refused only if it was older than the id. Retired sealers could then sign a fresh date on an old epoch, have the client date its id by that, and prove anything of it. A statement from before the last known succession now counts as stale.
-- Objections such as `forbidden` were final unless an appeal was under way. They are now retried until the deadline passes, since the client has to wait that long anyway. That made the disputes needless.
+- Objections such as `forbidden` were final unless an appeal was under way. They are now retried, since the client has to wait anyway, which made the disputes needless. At first that went on until the deadline had passed. Backups then called the appeal expired, the client gave it a far deadline, and an honest refusal took 55 s. The appeal now comes after 4 s.
 
 ## Cost
 

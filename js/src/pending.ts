@@ -99,8 +99,8 @@ function goesOn(p: Pending, commit: Commit | undefined, now: Moment): boolean {
     return false;
   }
   if (last.reason === "expired" && p.kept) return patience.spanMs(false) > 0;
-  // An objection may be a lie, so it is tried for as long as that puts off no refusal.
-  return lasts && !(objects(last) && (!ticket.live || now.isPast(ticket.deadline)));
+  // An objection may be a lie, so it is tried again. But the backups can uphold it only while the signature is good.
+  return lasts && !(objects(last) && (!ticket.live || now.deadline(0) + now.span / 2 >= ticket.deadline));
 }
 
 /** Returns why the outcome of a ticket that was given up is unknown, if the last attempt's reason does not say so. */

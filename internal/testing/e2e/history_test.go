@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
@@ -134,16 +135,28 @@ func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 func testVersionsAreOutOfReach(t *testing.T, sh, unaware shell) {
 	before := unaware.lines(t, 0, "range", "--prefix", "keys/")
 	genuine, invented := before[1].text("key_hex"), fmt.Sprintf("%x", kept.Stamp{Epoch: 2}.Of([]byte("keys/alice")))
+	// What the config does not know to be wrong is refused only once that is proven, so all are tried at once.
+	var tries sync.WaitGroup
+	try := func(name string, command func(*testing.T)) { tries.Go(func() { t.Run(name, command) }) }
 	for _, publisher := range []shell{sh, unaware} {
 		for _, key := range []string{genuine, invented, fmt.Sprintf("%x", "keys/"+strings.Repeat("x", 1009))} {
-			publisher.last(t, exitRefused, "--hex", "put", key, "00").want(t, "reason", "bad_input")
-			publisher.last(t, exitRefused, "--hex", "delete", key).want(t, "reason", "bad_input")
-			publisher.with(`{"key_hex":"`+key+`","value":"v"}`).last(t, exitRefused, "import", "-").want(t, "refused", 1)
+			try("put", func(t *testing.T) {
+				publisher.last(t, exitRefused, "--hex", "put", key, "00").want(t, "reason", "bad_input")
+			})
+			try("delete", func(t *testing.T) {
+				publisher.last(t, exitRefused, "--hex", "delete", key).want(t, "reason", "bad_input")
+			})
+			try("import", func(t *testing.T) {
+				publisher.with(`{"key_hex":"`+key+`","value":"v"}`).last(t, exitRefused, "import", "-").want(t, "refused", 1)
+			})
 			for _, line := range []string{`{"put_hex":"` + key + `","value":"v"}`, `{"delete_hex":"` + key + `"}`} {
-				publisher.with(line+"\n"+`{"put":"Half","value":"v"}`).last(t, exitRefused, "txn", "-").want(t, "reason", "bad_input")
+				try("txn", func(t *testing.T) {
+					publisher.with(line+"\n"+`{"put":"Half","value":"v"}`).last(t, exitRefused, "txn", "-").want(t, "reason", "bad_input")
+				})
 			}
 		}
 	}
+	tries.Wait()
 	sh.last(t, 3, "get", "Half")
 	if after := unaware.lines(t, 0, "range", "--prefix", "keys/"); fmt.Sprint(after[:len(after)-1]) != fmt.Sprint(before[:len(before)-1]) {
 		t.Errorf("the records were %v, and are %v", before, after)
