@@ -17,7 +17,8 @@ const [once, forEver] = [{ patienceMs: 0 }, { patienceMs: 3_600_000 }];
 async function diverted(t, seed, divert) {
   const server = await serve(async (url, request) => {
     const own = await divert(url, request);
-    return own ?? { body: await buffer((await fetch(seed + url.pathname + url.search)).body) };
+    // A request may outlive its test, whose seed is then closed.
+    return own ?? fetch(seed + url.pathname + url.search).then(async ({ body }) => ({ body: await buffer(body) })).catch(() => ({ status: 502, body: "" }));
   });
   t.after(server.close);
   return server.url;
