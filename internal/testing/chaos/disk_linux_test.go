@@ -134,12 +134,13 @@ func supervise(p process) {
 	p.Command = append([]string{"sh", "-c", `while :; do setpriv --pdeathsig KILL "$@"; sleep 1; done`, "sh"}, p.Command...)
 }
 
-func awaitThreeEndsForLackOfRoom(t *testing.T, p process) {
+func awaitEndAndWaitForRoom(t *testing.T, p process) {
 	t.Helper()
 	e2e.Eventually(t, func() error {
 		log, err := os.ReadFile(p.Log)
-		if err == nil && strings.Count(string(log), syscall.ENOSPC.Error()) < 3 {
-			err = fmt.Errorf("%s has not yet ended three times for lack of room", p.Name)
+		_, after, _ := strings.Cut(string(log), syscall.ENOSPC.Error())
+		if _, after, _ = strings.Cut(after, "the disk refuses writes, so the process waits for it"); err == nil && !strings.Contains(after, syscall.ENOSPC.Error()) {
+			err = fmt.Errorf("%s has not yet ended for lack of room, and begun to wait for some", p.Name)
 		}
 		return err
 	})
@@ -151,7 +152,7 @@ func TestSealerOnAFullDiskEndsAndReturns(t *testing.T) {
 	supervise(p)
 	fill, free := w.moveToSmallDisk(t, p)
 	fill()
-	awaitThreeEndsForLackOfRoom(t, p)
+	awaitEndAndWaitForRoom(t, p)
 	w.writeEverywhere(t)
 	free()
 	w.Restart(t)
