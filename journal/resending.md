@@ -45,3 +45,6 @@ since `import` writes only to a file that already has the random name of this ru
 A reader that confirms is always a step or two behind. The log was rewritten only when nothing was unprinted, and would have grown for ever, so it now carries those steps over.
 
 The first test killed the processes at random moments, and passed even while a bug kept `import` from confirming anything: with epochs of 100 ms it had nearly always sent all that it had read. The test now stalls it first.
+
+Twelve pipes, four of them through `tee`, then copied 1,000 writes a second between two real registries for 330 s. They were killed 116 times: the import, the watch, both, or the watch with the next run started at once.
+The copy ended equal to the source, in all 151,905 records. Its logs still showed one hole. An import that waited for the lock was overtaken by a third run, and went on without it, so it could have written old values over new. It now stops.

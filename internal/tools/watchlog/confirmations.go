@@ -137,26 +137,14 @@ type Registration struct {
 
 // Register has the watch keep each step until it is confirmed. It first waits for an earlier run's reader to end.
 // An offer is input, so nothing is written to a file that does not name its run already.
-func (c *Confirmer) Register(ctx context.Context, offer Offer) (*Registration, error) {
+func (c *Confirmer) Register(ctx context.Context, offer Offer) (_ *Registration, err error) {
 	c.mu.Lock()
 	f, held := c.files[offer.File]
 	c.mu.Unlock()
 	if !held {
-		if info, err := os.Stat(offer.File); err != nil || !info.Mode().IsRegular() {
-			return nil, fmt.Errorf("%w: there is no file %s here", ErrUnreachable, offer.File)
+		if f, err = c.lock(ctx, offer); err != nil {
+			return nil, err
 		}
-		file, err := os.OpenFile(offer.File, os.O_RDWR, 0)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
-		}
-		f = confirmations{file}
-	}
-	r := &Registration{Inherits: offer.Repeats && !held, owner: c, file: f, run: offer.Run}
-	if err := c.lock(ctx, f, offer); err != nil {
-		if !held {
-			_ = f.Close() // Nothing was written.
-		}
-		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -164,31 +152,43 @@ func (c *Confirmer) Register(ctx context.Context, offer Offer) (*Registration, e
 		c.files = map[string]confirmations{}
 	}
 	c.files[offer.File] = f
+	r := &Registration{Inherits: offer.Repeats && !held, owner: c, file: f, run: offer.Run}
 	// The watch writes its part before it reads this one, so either it keeps a step or Missed says so.
-	err := f.write(&readerPart{run: offer.Run}, readerOffset)
+	err = r.write(0)
 	w, _ := f.read()
 	r.Missed = w.unconfirmed
 	return r, err
 }
 
-func (c *Confirmer) lock(ctx context.Context, f confirmations, offer Offer) error {
-	for tries := 0; ; tries++ {
+// lock opens an offer's file, and waits for its lock.
+func (c *Confirmer) lock(ctx context.Context, offer Offer) (_ confirmations, err error) {
+	if info, err := os.Stat(offer.File); err != nil || !info.Mode().IsRegular() {
+		return confirmations{}, fmt.Errorf("%w: there is no file %s here", ErrUnreachable, offer.File)
+	}
+	file, err := os.OpenFile(offer.File, os.O_RDWR, 0)
+	if err != nil {
+		return confirmations{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	f := confirmations{file}
+	for tries := 0; err == nil; tries++ {
 		locked := f.tryLock()
-		if w, r := f.read(); w.run == "" || w.run != offer.Run {
-			return fmt.Errorf("%w: %s is not that of this run of it", ErrUnreachable, offer.File)
-		} else if r.run != "" {
-			return fmt.Errorf("%w: another import has read this run of it", ErrUnreachable)
-		}
-		if locked {
-			return nil
-		}
-		if tries == 1 { // The watch takes the lock for a moment too.
+		switch w, r := f.read(); {
+		case w.run != offer.Run && tries > 0:
+			// To go on would write old values over those of that run's reader.
+			err = errors.New("a later run of the watch has begun, and prints these lines again")
+		case w.run != offer.Run || w.run == "":
+			err = fmt.Errorf("%w: %s is not that of this run of it", ErrUnreachable, offer.File)
+		case r.run != "":
+			err = fmt.Errorf("%w: another import has read this run of it", ErrUnreachable)
+		case locked:
+			return f, nil
+		case !wait.For(ctx, pollGap):
+			err = ctx.Err()
+		case tries == 1: // The watch takes the lock for a moment too.
 			c.Waits()
 		}
-		if !wait.For(ctx, pollGap) {
-			return ctx.Err()
-		}
 	}
+	return confirmations{}, errors.Join(err, file.Close())
 }
 
 // Close lets the next reader begin.
@@ -204,8 +204,13 @@ func (c *Confirmer) Close() {
 func (r *Registration) Confirm(epoch uint64) error {
 	r.owner.mu.Lock()
 	defer r.owner.mu.Unlock()
+	return r.write(epoch + 1)
+}
+
+// write is called with the owner's mu held.
+func (r *Registration) write(end uint64) error {
 	if w, _ := r.file.read(); w.run != r.run {
 		return nil
 	}
-	return r.file.write(&readerPart{run: r.run, end: epoch + 1}, readerOffset)
+	return r.file.write(&readerPart{run: r.run, end: end}, readerOffset)
 }

@@ -163,3 +163,22 @@ func TestALogStaysSmallBehindAReaderThatIsAlwaysLate(t *testing.T) {
 	p.kill()
 	wantPrinted(t, startPiped(t, path).log, math.MaxUint64, "k60 60 k61 61")
 }
+
+// If the one that waited went on without the lock, its old values could land over those of the later run.
+func TestAReaderThatALaterRunOvertakesStopsUnlessItHasTheLock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	first := startPiped(t, path)
+	holder, _ := first.register()
+	first.kill()
+	second := startPiped(t, path)
+	waiter := &Confirmer{Waits: func() {
+		second.kill()
+		startPiped(t, path)
+	}}
+	if _, err := waiter.Register(t.Context(), second.offer); err == nil || errors.Is(err, ErrUnreachable) {
+		t.Errorf("the reader that waits: got %v, want it stopped", err)
+	}
+	if _, err := holder.Register(t.Context(), second.offer); err != nil {
+		t.Errorf("the reader of all the runs: %v", err)
+	}
+}
