@@ -46,3 +46,20 @@ To keep the old store for the past epochs, and convert only the present ones, wo
 
 **In format 6.** The conversion of a store is the same, and so is the bound. A pin from before the splits alone doubles a store, so links to shared tables could not keep the promise above about 1.3 GiB even if no fold parted them.
 The refusal now says that nothing was changed, and names the two ways on.
+
+**Where the room goes.** A smaller case was measured again: 143 MiB of values, a pin, and then 45 s of small writes that split 16 shards into about 100. Each row is one run, on the first of three nodes, without its 44 MiB of the opening key.
+
+| Store | MiB |
+|---|--:|
+| v0.1.0's | 170 |
+| The records of each converted shard's largest version, added up | 601 |
+| Converted on an ample disk, of which about half is a log that is freed lazily | 971, and at most 1,075 meanwhile |
+| Converted on a disk of 1,000 MiB | 699, and at most 801 meanwhile |
+| The first of those, once the window had passed, with the pin | 364 |
+| **Today's program under the same load, with no upgrade** (it made 120 shards) | **967** |
+
+So the conversion needs about 100 MiB beyond its result, and that result is what today's store takes for the same history. A shard's rows are copied once, and not for each epoch.
+The factor is that of the splits: each generation of them adds half of the records again, for as long as the window or a pin has an epoch from before it. Here that is 3.5 times the old store within the window, and 2.1 times for the pin alone.
+No change to the conversion can lower it. That takes a store in which one shard reads another's rows.
+
+Disks of 400 and 600 MiB were refused with nothing changed. Those of 700 and 800 MiB had room for the records alone, so the node only warned that it wanted 1,495 MiB free, and then ran out of room. By then v0.1.0 refuses the folder, and the disk must be enlarged.
