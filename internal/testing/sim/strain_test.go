@@ -46,6 +46,34 @@ func TestNewGenerationsForOverloadedPrimariesBringNoInterimSeals(t *testing.T) {
 	}
 }
 
+// An interim seal is made only if there is a cut for it, so here the second shard has one early in each epoch.
+func TestNewGenerationsForOverloadedPrimariesHurryNoOtherShardsCut(t *testing.T) {
+	l := oneShard
+	l.shards = 2
+	c := scenario(t, l)
+	c.seals(hurryRest)
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok { // The first shard's batches all grow too old.
+			r.Attestations = slices.DeleteFunc(r.Attestations, func(a wire.Attestation) bool { return a.Shard == 0 })
+		}
+	}
+	for _, p := range c.nodes {
+		p.BulkTime = c.interval * 6 / 10
+	}
+	epoch := c.justAfterASeal()
+	generation := c.shard().Generation
+	const epochs = 20
+	for range 10 * epochs {
+		for _, s := range c.current {
+			c.submit(s.Primary, c.newWrite(c.keyIn(s, '#')))
+		}
+		c.Run(c.interval / 10)
+	}
+	if c.shard().Generation == generation || c.epoch() > epoch+epochs {
+		t.Errorf("%d generations took %d seals in the time of %d", c.shard().Generation-generation, c.epoch()-epoch, epochs)
+	}
+}
+
 func TestAMemberCatchesUpFromAMemberAndNotFromItsLearner(t *testing.T) {
 	c := scenario(t, churnLayout(4, 1))
 	c.startWriting(c.interval)
