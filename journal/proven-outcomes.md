@@ -107,4 +107,4 @@ No run of whole processes was timed for this.
 
 Nothing on the servers could be deleted. Released clients still need every answer and every appeal that they got before.
 
-[One kind of censor](bugs/primary-offers-only-appeals.md) is left. It tells no lie that a proof could catch.
+[One kind of censor](bugs/primary-offers-only-appeals.md) tells no lie that a proof could catch, and is left to the backups.

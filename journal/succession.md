@@ -65,9 +65,39 @@ The first two were about other work, so a censor could supply them. Now the ques
 | It waits two epochs from its arrival, one appeal of a shard at a time, and stands only for the time that its write waited | Chosen. Those tests and all nine censors' pass with each of six seeds |
 
 Asking whether the primary has sealed *later* work was not built. A censor of an idle shard seals none, and an honest primary orders later parts while an earlier one waits for another shard.
-Room is judged by the batches: one with 512 parts or 4 MiB of them excuses the primary for 20 to 40 s, since an honest one then refuses writes to a busy kept key.
+At first room was judged by the batches alone: one with 512 parts or 4 MiB of them excused the primary for 20 to 40 s, since an honest one then refuses writes to a busy kept key.
 
 The cost falls on an appeal that comes within 8 s of its write's epoch, and within about five minutes of another appeal for that shard. It is passed on up to two epochs later.
+
+## What a chance is for a part
+
+A plain write that is in a batch gets decided, and a part need not. So "it was in a batch" [excused a censor](bugs/primary-offers-only-appeals.md) that hid its offers. "The batch was crowded" was wrong both ways:
+another publisher could supply the crowd, and a real backlog seldom makes one, since a node's room is mostly below 512 parts for a shard.
+
+The rule is still one for both kinds. An appeal counts unless the primary gave the write its chance unasked, or had no room. A watching backup now asks the leading sealer for a **receipt** of each seal, and judges a part by those.
+
+| A censor could | So |
+|---|---|
+| Hide its offers, be late with them, or show others than were attested | A round counts only if the seal had the offers of that very batch |
+| Offer the part once, behind one that is never whole | It takes two rounds in a row. The first has the part favoured, and the second must keep that order |
+| Offer it after its partners have given up | Both rounds must come within four epochs of its id, unless it has no partner |
+| Offer it while its partners wait to be called, and not list it | The leader counts an offer as a listing |
+| Say that it has no room, so that nobody is called | Such a round counts only if two members attest half the least work that any node has room for |
+| Have another publisher crowd its batches | A full round excuses it only toward a publisher that had a quarter of the largest share, or a kept key that was crowded |
+
+An honest primary also has no room if the publisher's transactions wait for another node. The receipt says so, and [two dishonest nodes can feign that](bugs/accomplice-excuses-a-censor.md).
+
+| In the simulation, with one seed | Before | Now |
+|---|---|---|
+| Six of seven censors of the tests | Still led after five minutes | Lost the shard, and their honest partner kept its own |
+| The seventh, which offers and does not list | 13 transactions of 13 needed an appeal | None did |
+| One and a half times the load that a node's links carry, with appeals | Two honest primaries of three lost their shards | None did |
+| Three transactions an epoch for one pair of keys, with quick and slow disks | None did | None did |
+
+Two other designs were not built. A flag in each sealed cut would have changed the log and the notices for what only a watched shard needs. To let the leader judge, it would have to remember each
+transaction that was left over for a minute, and it cannot see that a part waits for its key.
+
+A missing receipt counts for the primary, which cannot keep one from coming. Interim seals have none. An unwatched shard costs one more number in each attestation of offers.
 
 ## Lateness of 3 s or more
 

@@ -1035,6 +1035,12 @@ guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrde
 guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
 	internal/node/cores/strain.go 'return machine.Pressing' 'return machine.Bulk'
 
+guard "appeals: the receipt for a round's offers" internal/testing/sim TestAPrimaryThatOffersOnlyAppealed \
+	internal/node/appeals/chances.go 'got.Seq != r.seq || feigns' 'feigns'
+
+guard "appeals: the doubt of a node that says it is full" internal/testing/sim TestOnlyThePrimaryThatStalls \
+	internal/node/appeals/chances.go 'got.Seq != r.seq || feigns' 'got.Seq != r.seq || feigns && false'
+
 guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
 	internal/sealer/leading.go 'late < len(from)' 'true'
 

@@ -64,6 +64,8 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 		if n.parts.Called(from, m) {
 			n.schedule.Plan()
 		}
+	case *wire.Receipts:
+		n.appeals.Received(from, m)
 	case *wire.Reuses:
 		n.upkeep.LearnReuses(m)
 	}

@@ -76,6 +76,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.relay.Age()
 	n.upkeep.Age()
 	n.appeals.ForgetRates()
+	n.appeals.Sealed()
 	n.terms.Warm()
 }
 

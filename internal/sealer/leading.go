@@ -75,9 +75,9 @@ func (s *Sealer) noteGrants(grants []ledger.Grant) {
 	}
 }
 
-func (s *Sealer) sendTurns(home wire.Peer, m *wire.Turns) {
+func (s *Sealer) sendToNode(home wire.Peer, m wire.ForNode) {
 	if home == s.Self {
-		s.passTurns(s.Self, m)
+		s.passToNode(s.Self, m)
 	} else if slices.Contains(s.others, home) {
 		s.env.Send(home, m)
 	}
@@ -90,8 +90,8 @@ func (s *Sealer) offerOldSteps(seal *ledger.Seal) {
 	}
 }
 
-func (s *Sealer) passTurns(from wire.Peer, m *wire.Turns) {
-	if from == s.log.Leader() && s.home.Hosts(m.Node) {
-		s.env.Send(m.Node, m)
+func (s *Sealer) passToNode(from wire.Peer, m wire.ForNode) {
+	if from == s.log.Leader() && s.home.Hosts(m.Addressee()) {
+		s.env.Send(m.Addressee(), m)
 	}
 }

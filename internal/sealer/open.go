@@ -171,7 +171,7 @@ func (s *Sealer) wireLeading(key *verify.RegistryKey, fs vfs.FS, dir string) {
 		Settings: &s.Settings, Shards: key.Params().Shards(), PoolBytes: backlogBytes,
 		Checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		Cadence: s.cadence, Failover: s.failover, Planner: s.Planner, Health: s.health, Clock: s.clock,
-		Barred: s.crosscheck.Beyond, ReviewHold: s.archiving.ReviewHold, Complete: s.offerOldSteps, SendTurns: s.sendTurns,
+		Barred: s.crosscheck.Beyond, ReviewHold: s.archiving.ReviewHold, Complete: s.offerOldSteps, SendToNode: s.sendToNode,
 	})
 }
 

@@ -121,8 +121,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 			answer.Epoch = s.ledger.Epoch
 		}
 		s.env.Send(from, answer)
-	case *wire.Turns:
-		s.passTurns(from, m)
+	case wire.ForNode:
+		s.passToNode(from, m)
 	case *wire.HoldCost:
 		s.archiving.Hear(from, m)
 	case *wire.CannotCall:

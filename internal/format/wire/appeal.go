@@ -2,7 +2,7 @@ package wire
 
 import "github.com/shardroot/shardroot/internal/format/codec"
 
-func init() { register(175, &Appeal{}) }
+func init() { register(175, &Appeal{}, &Receipts{}) }
 
 // MaxAppealed is how many writes and parts a backup holds at most.
 const MaxAppealed = 1024
@@ -43,4 +43,57 @@ func (m *Miss) Walk(c *codec.C) {
 	codec.Uint(c, &m.Epoch)
 	c.Fixed(m.Part[:])
 	c.Fixed(m.Behind[:])
+}
+
+// A Watch asks the leading sealer how the seal of Epoch found some shards, whose primaries a backup is watching (R21).
+type Watch struct {
+	Home   Peer // the sealer that is to pass the Receipts on
+	Epoch  uint64
+	Shards []uint32
+}
+
+// Walk implements codec.Walker.
+func (w *Watch) Walk(c *codec.C) {
+	codec.Uint(c, &w.Home)
+	codec.Uint(c, &w.Epoch)
+	codec.Each(c, &w.Shards, codec.Uint[uint32])
+}
+
+// Receipts answer a Watch. They leave out a shard whose primary had an excuse for missing the seal.
+type Receipts struct {
+	Node   Peer
+	Epoch  uint64
+	Shards []Receipt
+}
+
+// Walk implements codec.Walker.
+func (r *Receipts) Walk(c *codec.C) {
+	codec.Uint(c, &r.Node)
+	codec.Uint(c, &r.Epoch)
+	codec.List(c, &r.Shards)
+}
+
+// Addressee implements ForNode.
+func (r *Receipts) Addressee() Peer { return r.Node }
+
+// A Receipt is what one seal had of a shard's offers, and why whole transactions are left waiting there.
+type Receipt struct {
+	Shard uint32
+	// Seq is the batch whose offers the seal had, or zero.
+	Seq uint64
+	// Full says that transactions wait because the primary's node claims to have no room for them.
+	// Work is how much the seal had from that node, in all its shards and by two members' word.
+	Full bool
+	Work uint32
+	// Queued has the senders whose transactions wait for room at another node.
+	Queued []uint64
+}
+
+// Walk implements codec.Walker.
+func (r *Receipt) Walk(c *codec.C) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Seq)
+	c.Bool(&r.Full)
+	codec.Uint(c, &r.Work)
+	codec.Each(c, &r.Queued, codec.Uint[uint64])
 }

@@ -45,6 +45,8 @@ func (o *Offer) Writes() bool { return !o.Delta.Data.IsInfinity() }
 type Offers struct {
 	Epoch uint64
 	Hash  Hash // the Sum
+	// Work is that of all the batch's parts, as in a WaitingPart.
+	Work uint32
 	// The rest comes from the primary only. List is ascending by Part, and may be empty.
 	List []Offer
 	// Arranging, unless nil, splits and merges the pages on which the List was worked out. It
@@ -60,6 +62,7 @@ type Offers struct {
 func (o *Offers) Walk(c *codec.C) {
 	codec.Uint(c, &o.Epoch)
 	o.Hash.Walk(c)
+	codec.Uint(c, &o.Work)
 	codec.List(c, &o.List)
 	walkFingerprints(c, &o.Failed)
 	o.Contested.Walk(c)

@@ -51,6 +51,7 @@ type Report struct {
 	Misses       []Miss
 	Heat         []Heat
 	Backlog      *Backlog // once an epoch, unless it is empty
+	Watch        *Watch   // likewise
 
 	// The rest comes once an epoch, soon after each Notice, with HasHealth set.
 	HasHealth bool
@@ -87,6 +88,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.List(c, &r.Misses)
 	codec.List(c, &r.Heat)
 	codec.Optional(c, &r.Backlog)
+	codec.Optional(c, &r.Watch)
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)

@@ -82,6 +82,15 @@ type Turns struct {
 	TimeFor uint32
 }
 
+// A ForNode goes from the leading sealer to one node, by way of that node's home.
+type ForNode interface {
+	Message
+	Addressee() Peer
+}
+
+// Addressee implements ForNode.
+func (t *Turns) Addressee() Peer { return t.Node }
+
 // Walk implements codec.Walker.
 func (t *Turns) Walk(c *codec.C) {
 	codec.Uint(c, &t.Node)

@@ -2,7 +2,7 @@
 //
 // A publisher that has no proven outcome brings its write to both backups. Each passes it on, and complains if it
 // is not ordered. Since they deliver it themselves, no publisher can have an honest primary taken for a censor.
-// misses.go has what parts need besides, and bypass.go watches for a primary that orders only appeals.
+// misses.go has what parts need besides, and bypass.go and chances.go watch for a primary that lets only appeals through.
 // See journal/appeals.md.
 package appeals
 

@@ -11,7 +11,7 @@ import (
 
 // This file notices a primary that orders appeals, and drops the same publishers' other writes (R21). One appeal has a
 // backup watch the primary. Each further one counts if the primary had passed it over: it had the time and the room
-// to put it in a batch unasked, and did not.
+// to give it a chance unasked, and did not. For a plain write a batch is that chance. chances.go says what it is for a part.
 //
 // Nobody can tell that from a publisher who appeals without cause, or cannot reach the primary. So it is no proof of
 // censorship, and costs the primary only this shard, if the sealers' rule allows. Another member is the cure for each.
@@ -34,20 +34,10 @@ type bypass struct {
 	primary      wire.Peer
 	sum, at      time.Duration
 	watchedUntil time.Duration
-	// recent has the parts of the watched batches since recentAt, and those of the maxBypassStep before.
-	recent   [2]triedParts
-	recentAt time.Duration
+	chances      chances
 }
 
 var bypassOf = shards.NewLocal[bypass]()
-
-// triedParts are those of some batches. Unlike a plain write, a part can be in one and stay undecided.
-type triedParts struct {
-	ids     map[wire.RequestID]bool
-	crowded bool // an honest primary would have turned others away
-}
-
-func (t *triedParts) excuse(id wire.RequestID) bool { return t.crowded || t.ids[id] }
 
 func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(now-b.at)/bypassDecay) }
 
@@ -57,7 +47,7 @@ func (d *Docket) watchPrimary(s *shards.Shard, a *appeal) {
 	if b.primary != s.State().Primary || now >= b.watchedUntil {
 		*b = bypass{primary: s.State().Primary, at: now}
 	} else if a.offered {
-		a.passedOver = !b.recent[0].excuse(id) && !b.recent[1].excuse(id)
+		a.passedOver = !b.chances.excuse(a.part)
 	} else {
 		a.passedOver = !s.Ordered(a.part)
 	}
@@ -72,30 +62,50 @@ func (d *Docket) isEarly(a *appeal) bool { return a.passedOver && d.session.Epoc
 
 // watchBatch looks at a batch of s that has just been computed.
 func (d *Docket) watchBatch(s *shards.Shard, batch *replica.Batch) {
-	b, now := bypassOf(s), d.env.Now()
-	if now >= b.watchedUntil {
-		clear(b.recent[:])
+	b := bypassOf(s)
+	if d.env.Now() >= b.watchedUntil {
 		return
 	}
-	unasked := slices.Clone(batch.Body.Parts())
+	b.chances.noteBatch(batch)
 	for _, a := range d.held {
-		if a.shard != s || !a.passedOver {
+		if a.shard == s && a.passedOver && batch.Body.Judged < a.turnEnd {
+			a.passedOver = !slices.ContainsFunc(batch.Body.Writes(), func(w wire.Write) bool { return w.ID == a.part.ID })
+		}
+	}
+}
+
+// Sealed follows each notice. It asks the leading sealer how that seal found the watched shards, and judges the seals before.
+func (d *Docket) Sealed() {
+	watch := wire.Watch{Home: d.session.Home(), Epoch: d.session.Epoch()}
+	for _, s := range d.shards.Routes() {
+		b := bypassOf(s)
+		if d.env.Now() >= b.watchedUntil || b.primary != s.State().Primary {
+			b.chances = chances{}
 			continue
 		}
-		isPart, isWrite := func(p wire.Txn) bool { return p.ID == a.part.ID }, func(w wire.Write) bool { return w.ID == a.part.ID }
-		if batch.Body.Judged < a.turnEnd {
-			a.passedOver = !slices.ContainsFunc(unasked, isPart) && !slices.ContainsFunc(batch.Body.Writes(), isWrite)
-		} else {
-			unasked = slices.DeleteFunc(unasked, isPart)
+		b.chances.sealed(s.State(), d.session.Epoch(), d.env.Now(), d.session.Interval())
+		watch.Shards = append(watch.Shards, s.Shard())
+	}
+	if len(watch.Shards) > 0 && !d.session.Interim() {
+		d.session.Report().Watch = new(watch)
+	}
+	for _, a := range d.held {
+		if a.offered && a.passedOver {
+			a.passedOver = !bypassOf(a.shard).chances.excuse(a.part)
 		}
 	}
-	if b.recent[0].ids == nil || now-b.recentAt > maxBypassStep {
-		b.recent[0], b.recent[1], b.recentAt = triedParts{ids: map[wire.RequestID]bool{}}, b.recent[0], now
+}
+
+// Received takes the answer.
+func (d *Docket) Received(from wire.Peer, m *wire.Receipts) {
+	if from != d.session.Home() || m.Epoch != d.session.Epoch() {
+		return
 	}
-	for i := range unasked {
-		b.recent[0].ids[unasked[i].ID] = true
+	for i := range m.Shards {
+		if s := d.shards.Get(m.Shards[i].Shard); s != nil && d.env.Now() < bypassOf(s).watchedUntil {
+			bypassOf(s).chances.at(m.Epoch).receipt = &m.Shards[i]
+		}
 	}
-	b.recent[0].crowded = b.recent[0].crowded || replica.Crowded(unasked)
 }
 
 // noteBypass counts an appeal that has ended, if the primary had passed it over and it was decided since.

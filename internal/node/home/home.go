@@ -270,7 +270,7 @@ func (l *Link) speakAt(r *wire.Report) time.Duration {
 	switch {
 	case l.urgent:
 		return 0
-	case l.registered && (len(r.Attestations) > 0 || len(r.Heat)+len(r.Misses) > 0 || r.HasHealth || r.Backlog != nil):
+	case l.registered && (len(r.Attestations) > 0 || len(r.Heat)+len(r.Misses) > 0 || r.HasHealth || r.Backlog != nil || r.Watch != nil):
 		return l.sentAt + reportGap
 	case l.registered && len(r.Complaints) > 0:
 		if !slices.Equal(r.Complaints, l.complaints) {

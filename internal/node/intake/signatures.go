@@ -228,6 +228,9 @@ func (c *Signatures) check(arrivals []Arrival) {
 		if slices.ContainsFunc(publishers, hasRate) {
 			a.Rated = publishers
 		}
+		for _, p := range publishers[n:] {
+			batch.Evidence.PartSigners = append(batch.Evidence.PartSigners, p.Signer())
+		}
 		clear(seen)
 		for i, p := range publishers {
 			if (i == 0 || p != publishers[i-1]) && !seen[p] {

@@ -47,8 +47,12 @@ type Budget struct {
 
 // NewBudget returns a Budget that limits nothing until some offers are late.
 func NewBudget(interval time.Duration, cores int) *Budget {
-	floor := float64(cores) * float64(interval*floorPercent/100) / float64(assumedWriteCost)
-	return &Budget{floor: floor, limit: math.Inf(1)}
+	return &Budget{floor: float64(cores) * LeastBudget(interval), limit: math.Inf(1)}
+}
+
+// LeastBudget returns the work that a Budget always allows for each core.
+func LeastBudget(interval time.Duration) float64 {
+	return float64(interval*floorPercent/100) / float64(assumedWriteCost)
 }
 
 // Share returns how much of its backlog a shard may close now, given that of all shards.

@@ -53,6 +53,8 @@ type Evidence struct {
 	Checked bool
 	Fault   error
 	Signers []*wire.Signer // with Checked and no Fault, each of the writes' signers once
+	// PartSigners, with those, has the signer of each part.
+	PartSigners []*wire.Signer
 	// Deadline, with those, is the earliest that any of their signatures has, or zero.
 	Deadline uint64
 }

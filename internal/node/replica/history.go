@@ -82,6 +82,19 @@ func Crowded(parts []wire.Txn) bool {
 	return len(parts) >= crowdParts || size >= MaxBatchBytes
 }
 
+// CrowdedKeys returns the keys for which the primary of a crowded batch may have refused further writes.
+func CrowdedKeys(parts []wire.Txn) (keys []string) {
+	counts := map[string]int{}
+	for i := range parts {
+		if key := string(parts[i].Ops[0].Key); parts[i].IsWrite {
+			if counts[key]++; counts[key] == partEpochs {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
 // keyCounts counts the writes among some parts.
 type keyCounts struct {
 	all   int

@@ -16,6 +16,9 @@ import (
 // partEpochs is for how many epochs a part is tried, from its first batch on, unless it is still favoured then.
 const partEpochs = 4
 
+// HeldUntil returns an epoch up to which a primary that has been sent a part is still trying it.
+func HeldUntil(id wire.RequestID) uint64 { return id.Epoch + partEpochs }
+
 var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
 
 // GivenUp is the answer to a part that is tried no longer. The senders of plain writes know no conflicts (H1).

@@ -55,7 +55,7 @@ func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, fr
 	parts = slices.CompactFunc(parts, func(a, b *Part) bool { return compareAge(a, b) == 0 })
 	for _, p := range parts[:min(len(parts), most)] {
 		w := wire.WaitingPart{
-			Fingerprint: p.Txn.Fingerprint(), Shard: r.Shard(), IDEpoch: p.Txn.ID.Epoch, Sender: senders.of(p.Txn),
+			Fingerprint: p.Txn.Fingerprint(), Shard: r.Shard(), IDEpoch: p.Txn.ID.Epoch, Sender: senders.Of(p.Txn),
 			Work: uint16(WorkOf(p.Txn)), Places: uint16(1 + p.Txn.Size()/(MaxBatchBytes/wire.MaxParts)),
 		}
 		w.Here, w.Total = p.Txn.Signed()
@@ -72,10 +72,13 @@ func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, fr
 // Senders keeps the hashes of publishers' certificates.
 type Senders map[string]uint64
 
-// of returns the same on all nodes. A publisher is one sender for its large parts, one for its writes under kept
+// Of returns the same on all nodes. A publisher is one sender for its large parts, one for its writes under kept
 // prefixes, and one for the rest. Otherwise those that wait in vain for a dead shard would keep all others out.
-func (s Senders) of(part *wire.Txn) uint64 {
-	certificate := part.Proof.Group.Signer.Certificate
+func (s Senders) Of(part *wire.Txn) uint64 { return s.OfSigned(part, part.Proof.Group.Signer) }
+
+// OfSigned is Of for a part that has been parted from its proof.
+func (s Senders) OfSigned(part *wire.Txn, by *wire.Signer) uint64 {
+	certificate := by.Certificate
 	sender, known := s[string(certificate)]
 	if !known {
 		sum := sha256.Sum256(certificate)
@@ -129,7 +132,7 @@ func choose(parts []*Part, work int) (chosen []bool) {
 	ahead, shares, senders := make([]float64, len(parts)), map[uint64]share{}, Senders{}
 	for i, p := range parts {
 		if p.turn != Called {
-			sender := senders.of(p.Txn)
+			sender := senders.Of(p.Txn)
 			order, ahead[i], shares[sender] = append(order, i), shares[sender].of(work), shares[sender].plus(p)
 		} else if all.of(math.MaxInt) < 1 {
 			chosen[i], all = true, all.plus(p)

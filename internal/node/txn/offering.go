@@ -88,8 +88,11 @@ func (o *Offering) ApplyParts(results []replica.Computed, i int, v *store.Versio
 	} else if o.made, err = offers.MakeArranged(trial, r.Effects, cut); err != nil {
 		return err
 	}
-	r.Offers, err = o.made.Attest(o.slice, batch.Body.Judged+1, o.leads)
-	return err
+	if r.Offers, err = o.made.Attest(o.slice, batch.Body.Judged+1, o.leads); err != nil {
+		return err
+	}
+	r.Offers.Work = uint32(batch.Work() - len(requests.Writes))
+	return nil
 }
 
 // ApplyCommit returns the version after the i'th batch, which is a commit batch.

@@ -102,7 +102,7 @@ func (b *Book) Sealed(epoch uint64) {
 }
 
 func (l *List) agrees(m *List) bool {
-	return l.Base == m.Base && l.Head == m.Head && l.Offers.Epoch == m.Offers.Epoch && l.Offers.Hash == m.Offers.Hash
+	return l.Base == m.Base && l.Head == m.Head && l.Offers.Epoch == m.Offers.Epoch && l.Offers.Hash == m.Offers.Hash && l.Offers.Work == m.Offers.Work
 }
 
 // primary returns the list of a shard's primary for the coming epoch, or nil.

@@ -12,6 +12,7 @@ import (
 // A txn is one transaction, as the offers of one epoch show it.
 type txn struct {
 	shards []uint32 // that offer it
+	here   int      // how many of its operations those have
 	// missing is how many of its operations no shard offers. It is not zero if the offers disagree on their total.
 	missing, total int
 	neededBy       []*txn
@@ -55,6 +56,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 			continue
 		}
 		b.noteFailed(l.Offers.Failed, seal.Epoch)
+		b.noteReceived(s, l)
 		if l.verdict < good && len(l.Offers.List) > 0 {
 			b.last.unchecked[l.By.Node] = append(b.last.unchecked[l.By.Node], cut.Shard)
 		} else {
@@ -97,6 +99,7 @@ func choose(offerings []offering) map[wire.Fingerprint]*txn {
 				t.missing = -1
 			}
 			t.shards, f.txns[j], byPart[o.Part] = append(t.shards, f.cut.Shard), t, t
+			t.here += int(o.Here)
 			t.contested = t.contested || f.contested.Has(int(o.Part))
 			for _, part := range o.Needs {
 				byPart[part].neededBy = append(byPart[part].neededBy, t)

@@ -26,6 +26,7 @@ type record struct {
 	rounds int
 	late   []wire.Peer
 	satOut []wire.Peer // those that are too slow for half an epoch, and are given the next one whole
+	receipts
 }
 
 // A charge is against a node and not a shard. One that leads several could otherwise miss in each by turns.
@@ -91,13 +92,18 @@ func (r *record) lateForOthers(primary wire.Peer) bool {
 	return late >= 2 && 4*late >= r.rounds-1
 }
 
+// excuses reports whether a shard has missed the seal for a reason that another primary would not cure.
+func (r *record) excuses(primary wire.Peer, shard uint32) bool {
+	return !r.timely[shard] && (r.lateForOthers(primary) || slices.Contains(r.satOut, primary))
+}
+
 // blames reports whether the shard failed to offer the part, or offered it behind one that it outranked.
 func (r *record) blames(primary wire.Peer, m wire.Miss) bool {
 	offers := r.offers[m.Shard]
 	i := slices.IndexFunc(offers, func(o wire.Offer) bool { return o.Fingerprint == m.Part })
 	rank := r.favoured[m.Part].rank
 	if i < 0 {
-		return r.favoured[m.Behind].rank < max(1, rank) && (r.timely[m.Shard] || !r.lateForOthers(primary) && !slices.Contains(r.satOut, primary))
+		return r.favoured[m.Behind].rank < max(1, rank) && !r.excuses(primary, m.Shard)
 	}
 	return r.txns[m.Part] != nil && r.txns[m.Part].missing == 0 &&
 		slices.ContainsFunc(offers[:i], func(o wire.Offer) bool { return r.favoured[o.Fingerprint].rank < rank })

@@ -121,7 +121,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (cal
 	before := b.incomplete
 	b.incomplete = map[wire.Fingerprint]bool{}
 	whole := slices.DeleteFunc(waiters, func(w *waiter) bool {
-		if w.here >= int(w.Total) {
+		if w.isWhole(b.last.txns[w.Fingerprint]) {
 			return false
 		}
 		// The first time, its other parts have most likely come just after their rounds began.
@@ -139,6 +139,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (cal
 			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Called })
 		} else {
 			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Queued })
+			b.last.noteQueued(w, places)
 		}
 	}
 	b.planRound(calls, mayHalve)
@@ -227,9 +228,29 @@ func inOrder(waiters []*waiter) []*waiter {
 	return waiters
 }
 
-// takeRoom reports whether all of w's nodes and shards have room left, and if so takes its share. places has what each shard has given.
+// isWhole reports whether all of w's parts wait or have just been offered. It is given what the offers show, or nil.
+// Those have two members' word, so no primary can offer a part and yet keep its partners from being called.
+func (w *waiter) isWhole(offered *txn) bool {
+	if offered == nil {
+		return w.here >= int(w.Total)
+	}
+	here := offered.here
+	for _, p := range w.parts {
+		if !slices.Contains(offered.shards, p.Shard) {
+			here += int(p.Here)
+		}
+	}
+	return here >= offered.total
+}
+
+// lacksRoom reports whether the node or the shard of p is full. places has what each shard has given.
+func (p waitingPart) lacksRoom(places map[uint32]int) bool {
+	return p.at.room <= 0 || places[p.Shard] >= wire.MaxParts
+}
+
+// takeRoom reports whether all of w's nodes and shards have room left, and if so takes its share.
 func (w *waiter) takeRoom(places map[uint32]int) bool {
-	if slices.ContainsFunc(w.parts, func(p waitingPart) bool { return p.at.room <= 0 || places[p.Shard] >= wire.MaxParts }) {
+	if slices.ContainsFunc(w.parts, func(p waitingPart) bool { return p.lacksRoom(places) }) {
 		return false
 	}
 	for _, p := range w.parts {

@@ -59,6 +59,6 @@ func (p *Proposer) callTurns(seal *ledger.Seal) {
 		return
 	}
 	for _, call := range p.offers.Calls(seal, o.RoundEnd, !seal.Interim && o.MayHalve) {
-		p.config.SendTurns(call.Home, &call.Turns)
+		p.config.SendToNode(call.Home, &call.Turns)
 	}
 }

@@ -63,8 +63,8 @@ type Config struct {
 	ReviewHold func(*ledger.State) map[wire.Peer]bool
 	// Complete lets other parts add to a seal that is about to be proposed.
 	Complete func(*ledger.Seal)
-	// SendTurns gives a node's turns to its home.
-	SendTurns func(home wire.Peer, m *wire.Turns)
+	// SendToNode gives a message for a node to its home.
+	SendToNode func(home wire.Peer, m wire.ForNode)
 }
 
 // A Proposer belongs to the sealer's loop. Every sealer has one, since reports may come just before it knows that it leads.
@@ -131,6 +131,9 @@ func (p *Proposer) HearReport(from *ledger.Node, r *wire.Report) (missed []uint3
 		p.offers.Hear(state, from.CurrentBoot(), &r.Attestations[i], now)
 	}
 	p.offers.HearBacklog(state, from.ID, r.Backlog, now)
+	if receipts := p.offers.Receipts(state, from.ID, r.Watch); receipts != nil {
+		p.config.SendToNode(r.Watch.Home, receipts)
+	}
 	p.hearHeat(r.Heat)
 	for _, m := range r.Misses {
 		// A backup holds a part for twice the lag, in which the next primary is to offer it.

@@ -104,6 +104,9 @@ func items(m wire.Relayed) int {
 	if r.Hold != nil {
 		n += 1 + len(r.Hold.Leftovers)/4
 	}
+	if r.Watch != nil {
+		n += len(r.Watch.Shards) / 64
+	}
 	if r.Backlog != nil {
 		n += len(r.Backlog.Parts) / 8
 	}

@@ -1,0 +1,172 @@
+package appeals
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// This file says whether a watched primary has given a part its chance, or had no room for it (R21).
+//
+// A client appeals to all of a transaction's shards, and only one may be at fault. A primary has done its share once it
+// has had the part in two rounds in a row: with offers that the seal had, in the order of the favours, and while its
+// partners still held theirs. The first round has it called or favoured, so the second takes it unless another shard fails, or its key is busy.
+// See journal/succession.md.
+
+const (
+	// Excuses are kept for between one and two of these, which outlasts a client's attempts.
+	excuseTime = time.Minute
+	// Senders share a full round equally. One that has had a shareSlack'th of another's work may have been held to that.
+	shareSlack = 4
+)
+
+// A round is what a backup knows of the parts that one seal could take.
+type round struct {
+	epoch, seq uint64
+	parts      []triedPart
+	crowded    bool     // an honest primary would have turned others away
+	busyKeys   []string // those for which it would have refused writes
+	taken      wire.Bitmap
+	favoured   wire.Ranks
+	// Without a receipt, the primary has the benefit of the doubt. It cannot keep one from coming.
+	receipt *wire.Receipt
+}
+
+type triedPart struct {
+	id     wire.RequestID
+	sender uint64 // zero if the batch came without proofs
+	work   int
+	alone  bool // it has no partner
+}
+
+// An excuse names a part that has had its chance, or a sender or a key for which there was no room. One field is set.
+type excuse struct {
+	id     wire.RequestID
+	sender uint64
+	key    string
+}
+
+type chances struct {
+	open map[uint64]*round // by epoch, until the next one is sealed
+	// ranks has the parts that had a fair round in rankedIn, with the favour that each got.
+	ranks    map[wire.RequestID]uint8
+	rankedIn uint64
+	// excuses has the last epoch of each since excusesAt, and those of the excuseTime before.
+	excuses   [2]map[excuse]uint64
+	excusesAt time.Duration
+}
+
+func (c *chances) at(epoch uint64) *round {
+	if c.open == nil {
+		c.open = map[uint64]*round{}
+	}
+	if c.open[epoch] == nil {
+		c.open[epoch] = &round{epoch: epoch}
+	}
+	return c.open[epoch]
+}
+
+func (c *chances) noteBatch(b *replica.Batch) {
+	if commit := b.Body.Commit(); commit != nil {
+		for _, r := range c.open {
+			if r.seq+1 == b.Seq {
+				r.taken = commit.Taken
+			}
+		}
+	}
+	parts, senders := b.Body.Parts(), replica.Senders{}
+	if len(parts) == 0 {
+		return
+	}
+	r := c.at(b.Body.Judged + 1)
+	r.seq, r.parts, r.busyKeys = b.Seq, make([]triedPart, len(parts)), nil
+	if r.crowded = replica.Crowded(parts); r.crowded {
+		r.busyKeys = replica.CrowdedKeys(parts)
+	}
+	for i := range parts {
+		p := &parts[i]
+		r.parts[i] = triedPart{id: p.ID, work: replica.WorkOf(p), alone: len(p.Own()) == len(p.Ops)}
+		if signers := b.Evidence.PartSigners; len(signers) > 0 {
+			r.parts[i].sender = senders.OfSigned(p, signers[i])
+		}
+	}
+}
+
+// sealed takes a shard's state as of a new epoch, and judges the rounds before that.
+func (c *chances) sealed(state *wire.ShardState, epoch uint64, now, interval time.Duration) {
+	if c.excuses[0] == nil || now-c.excusesAt > excuseTime {
+		c.excuses[0], c.excuses[1], c.excusesAt = map[excuse]uint64{}, c.excuses[0], now
+	}
+	for _, e := range slices.Sorted(maps.Keys(c.open)) {
+		if e < epoch {
+			c.judge(c.open[e], interval)
+			delete(c.open, e)
+		}
+	}
+	if state.CutEpoch == epoch {
+		c.at(epoch).favoured = state.Favoured
+	}
+}
+
+func (c *chances) judge(r *round, interval time.Duration) {
+	full := r.crowded
+	if got := r.receipt; got != nil {
+		for _, sender := range got.Queued {
+			c.excuses[0][excuse{sender: sender}] = r.epoch
+		}
+		// A node that claims to be full after so little work only keeps the partners from being called.
+		feigns := got.Full && !r.crowded && float64(got.Work) < pace.LeastBudget(interval)/2
+		if got.Seq != r.seq || feigns {
+			return
+		}
+		full = full || got.Full
+	}
+	if full {
+		c.excuseCrowd(r)
+	}
+	before, lowest := c.ranks, uint8(255)
+	if c.rankedIn+1 != r.epoch {
+		before = nil
+	}
+	c.ranks, c.rankedIn = map[wire.RequestID]uint8{}, r.epoch
+	for i, p := range r.parts {
+		rank, again := before[p.id]
+		if lowest = min(lowest, rank); again && rank == lowest && (p.alone || r.epoch <= replica.HeldUntil(p.id)) {
+			c.excuses[0][excuse{id: p.id}] = r.epoch
+		}
+		if !r.taken.Has(i) {
+			c.ranks[p.id] = r.favoured.Of(i)
+		}
+	}
+}
+
+// excuseCrowd finds those who have had their share of a full round. Another's crowd excuses nothing. Nor do parts
+// that have partners and were not taken, since a primary could offer the same ones in vain for ever.
+func (c *chances) excuseCrowd(r *round) {
+	all, useful, most := map[uint64]int{}, map[uint64]int{}, 0
+	for i, p := range r.parts {
+		all[p.sender] += p.work
+		if most = max(most, all[p.sender]); p.alone || r.taken.Has(i) {
+			useful[p.sender] += p.work
+		}
+	}
+	for sender, work := range useful {
+		if work*shareSlack >= most {
+			c.excuses[0][excuse{sender: sender}] = r.epoch
+		}
+	}
+	for _, key := range r.busyKeys {
+		c.excuses[0][excuse{key: key}] = r.epoch
+	}
+}
+
+// excuse reports whether the primary has had an excuse for a part since that was made.
+func (c *chances) excuse(part *wire.Txn) bool {
+	since := func(e excuse) bool { return max(c.excuses[0][e], c.excuses[1][e]) > part.ID.Epoch }
+	return since(excuse{id: part.ID}) || since(excuse{sender: replica.Senders{}.Of(part)}) ||
+		part.IsWrite && since(excuse{key: string(part.Ops[0].Key)})
+}
