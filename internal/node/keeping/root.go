@@ -23,6 +23,11 @@ const (
 // errSync is the one error of a write that ends the process (R13).
 var errSync = errors.New("sync the newest root")
 
+// mayBeUnsynced takes the error of writing a new file. A device that fails one may have failed its sync.
+func mayBeUnsynced(err error) bool {
+	return err != nil && !durable.IsFull(err) && !durable.IsShortage(err)
+}
+
 // A Root is a signed root and its epoch, or zero.
 type Root struct {
 	Epoch  uint64
@@ -102,8 +107,7 @@ func (f *rootFiles) writeSlot(slot int, root Root) (err error) {
 		if err = durable.MakeDir(f.fs, f.dir); err == nil {
 			err = durable.WriteFile(f.fs, f.path(slot), data)
 		}
-		// A device that fails a new file may have failed its sync.
-		if err != nil && !durable.IsFull(err) && !durable.IsShortage(err) {
+		if mayBeUnsynced(err) {
 			err = fmt.Errorf("%w: %w", errSync, err)
 		}
 	} else {

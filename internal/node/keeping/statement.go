@@ -37,6 +37,7 @@ func (s *Service) fetchAnnex(sealer wire.Peer) {
 		return
 	}
 	s.fetching = true
+	var unstored error
 	s.env.Go(machine.Patient, func() {
 		reply, err := wire.As[*wire.Stated](s.env.Call(sealer, s.statements.Request()))
 		if err != nil {
@@ -47,10 +48,15 @@ func (s *Service) fetchAnnex(sealer wire.Peer) {
 			return
 		}
 		// An archive counts on what a keeper has shown it of the retentions, so that is on the disk first.
-		if err = s.statements.Store(held); err == nil {
+		if unstored = s.statements.Store(held); unstored == nil {
 			s.statements.Take(held)
-		} else if !durable.IsFull(err) {
-			s.env.Log().Warn("the newest statement cannot be written", "error", err.Error())
 		}
-	}, func() { s.fetching = false })
+	}, func() {
+		switch s.fetching = false; {
+		case mayBeUnsynced(unstored):
+			s.env.Fail(unstored) // R13
+		case unstored != nil && !durable.IsFull(unstored):
+			s.env.Log().Warn("the newest statement cannot be written", "error", unstored.Error())
+		}
+	})
 }

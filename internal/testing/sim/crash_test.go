@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -136,6 +137,24 @@ func TestFailedFsyncEndsTheProcessAndAcknowledgesNothing(t *testing.T) {
 		}
 		p.resume()
 		c.put(keyName(1))
+	}
+	c.finish()
+}
+
+func TestAFailedFsyncOfTheStatementEndsTheNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, *firstSeed, oneShard)
+	p, failed := c.nodes[0], false
+	p.Disk.Fault = func(call sim.Call, path string) error {
+		if call == sim.Sync && !failed && strings.Contains(path, statements.FileName) {
+			failed = true
+			return sim.ErrSync
+		}
+		return nil
+	}
+	c.await("the fsync", func() bool { return failed })
+	if c.Run(c.interval); p.exit == nil {
+		t.Error("the node went on")
 	}
 	c.finish()
 }
