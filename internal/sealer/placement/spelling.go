@@ -87,10 +87,11 @@ func skeleton(name string) string {
 				out.WriteByte('#')
 				inNumber, significant = true, false
 			}
-			if significant = significant || r != '0'; significant {
-				out.WriteRune(r)
+			digit := asciiDigit(r)
+			if significant = significant || digit != '0'; significant {
+				out.WriteRune(digit)
 			}
-		case unicode.Is(unicode.Cf, r), 0x300 <= r && r <= 0x36f: // It is invisible, or an accent.
+		case unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point), 0x300 <= r && r <= 0x36f: // It is invisible, or an accent.
 		case unicode.IsLetter(r), unicode.IsMark(r):
 			out.WriteRune(r)
 			inNumber = false
@@ -99,4 +100,13 @@ func skeleton(name string) string {
 		}
 	}
 	return out.String()
+}
+
+// asciiDigit returns the ASCII form of a digit of any script. Unicode has those in runs of ten, from zero up.
+func asciiDigit(r rune) rune {
+	zero := r
+	for unicode.IsDigit(zero - 1) {
+		zero--
+	}
+	return '0' + (r-zero)%10
 }

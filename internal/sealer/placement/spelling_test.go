@@ -14,6 +14,7 @@ func TestADomainOrSiteHasOneSpelling(t *testing.T) {
 		{"rack-1", "Rack-1", true}, {"rack-1", "rack 1", true}, {"rack-1", "rack_01", true}, {"rack-1", "rack\u20131", true},
 		{"north", "north.", true}, {"north", "ｎｏｒｔｈ", true}, {"north", "nor\u200bth", true}, {"north", "north\u00a0", true},
 		{"zürich", "zu\u0308rich", true}, {"zürich", "Zurich", true}, {"straße", "STRASSE", true}, {"rack", "r\u0430ck", true},
+		{"rack-1", "rack-1\ufe0f", true}, {"rack-1", "rack-\u31641", true}, {"rack-10", "rack-\u0660\u0661\u0660", true}, {"rack-1", "rack-\u0662", false},
 		{"rack-1", "rack-1", false}, {"rack-1", "rack-10", false}, {"rack-0", "rack", false}, {"r1-11", "r11-1", false},
 		{"east", "west", false}, {"東京", "大阪", false}, {"か", "が", false}, {"rack-1", "", false},
 	} {
