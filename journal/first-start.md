@@ -36,6 +36,14 @@ It is a file of its own because unpacking an archive again adds files, and remov
 
 An hour would leave a smaller gap. A day was chosen so that a start on the next morning needs no extra command, which operators would otherwise learn to run without thinking.
 
+## What a tester narrowed
+
+The right had an end but no beginning. A machine whose clock was reset, as a rebuilt one's may be, thus took it for ever, and so did all if the clock of `init` was far ahead. It now counts only in the two days before its end, which still bears clocks that are set to the wrong time zone.
+
+On Kubernetes the operator's computer cannot reach the registry, so no command there ever saw a root, and the kept folders had their right for the whole day. The chart's first start now ends by deleting it.
+
+Sending a folder cannot use its right up, since `tar` only reads, and a send that fails must be repeatable.
+
 ## What is left
 
-Every disk is lost within that day, and the operator then sends the right again, against the manual, from folders that never learned of a root. That is the first start itself, and nothing can refuse it.
+Every disk is lost within that day, and the operator then sends the right again, against the manual, from a copy of the folders that was made before the first start. That is a restored copy of every disk. It is also the first start itself, and nothing can refuse it.

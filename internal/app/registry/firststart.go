@@ -42,7 +42,8 @@ func (p *Process) FirstStart(now time.Time) wire.FirstStart {
 	if err != nil {
 		return wire.FirstStartUnallowed
 	}
-	if until, err := time.Parse(time.RFC3339, strings.TrimSpace(string(text))); err != nil || now.After(until) {
+	// A wrong clock, here or where the right was given, may prolong it by one more life at most.
+	if until, err := time.Parse(time.RFC3339, strings.TrimSpace(string(text))); err != nil || now.After(until) || until.Sub(now) > 2*FirstStartLife {
 		return wire.FirstStartUnallowed
 	}
 	return wire.FirstStartAllowed

@@ -39,6 +39,8 @@ func TestTheRightToAFirstStart(t *testing.T) {
 	now, late := time.Now(), time.Now().Add(FirstStartLife+time.Minute)
 	want("after init", now, wire.FirstStartAllowed)
 	want("after a day", late, wire.FirstStartUnallowed)
+	want("by a clock that is some hours behind", now.Add(-14*time.Hour), wire.FirstStartAllowed)
+	want("by a clock that was reset, or if that of init was far ahead", now.AddDate(0, 0, -2), wire.FirstStartUnallowed)
 	check(os.Truncate(p.Path(FirstStartFile), 0))
 	want("with an emptied file", now, wire.FirstStartUnallowed)
 	check(os.Remove(p.Path(FirstStartFile)))
@@ -47,7 +49,7 @@ func TestTheRightToAFirstStart(t *testing.T) {
 	want("on the operator's word", late, wire.FirstStartAllowed)
 
 	check(EndFirstStarts(dir, otherKey))
-	want("after a root of another registry", now, wire.FirstStartAllowed)
+	want("after a root of another registry", late, wire.FirstStartAllowed)
 	before := MayKeepFirstStart(dir)
 	check(EndFirstStarts(dir, key))
 	want("after a root", now, wire.FirstStartOver)

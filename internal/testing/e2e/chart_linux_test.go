@@ -23,6 +23,7 @@ func installChart(t *testing.T, domain, values string) (k *kube, follow func(tex
 	}
 	follow("helm install")
 	follow("kubectl wait")
+	k.run(`test -z "$(find reg -name first-start)"`)
 	written := 0
 	return k, follow, func() {
 		t.Helper()
