@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,6 +104,18 @@ func TestANodeThatIsCutOffHidesNoStepBack(t *testing.T) {
 		if root, err := c.RootAt(t.Context(), dated(10).Add(time.Second)); err != nil || root.Epoch != 10 {
 			t.Errorf("with %d seeds: got %v and %v for epoch 10", seeds, root, err)
 		}
+	}
+}
+
+func TestASearchByTimeNeedsNoTiles(t *testing.T) {
+	f, dated := newMisdatedFake(t)
+	f.setAll(notFinding(func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/tile/") }))
+	reader := f.client(client.Options{})
+	if root, err := reader.RootAt(t.Context(), dated(10).Add(time.Second)); err != nil || root.Epoch != 10 {
+		t.Errorf("got %v and %v for epoch 10", root, err)
+	}
+	if root, err := reader.RootAt(t.Context(), dated(55).Add(time.Second)); !errors.Is(err, client.ErrAmbiguousTime) {
+		t.Errorf("got %v and %v for a time that two roots have", root, err)
 	}
 }
 

@@ -215,6 +215,11 @@ func (w *world) lieTo(victim, retired *process) (shown error) {
 	for range 100 {
 		victim.Receive(retired.ID, &wire.Vouching{Round: round})
 		victim.Receive(wire.Node(retired.ID.Number()), &wire.KeeperAnswer{Round: round})
+		for _, p := range w.sealers { // These answers were meant for an earlier boot, and have been long on their way.
+			if p.ID != victim.ID && p.ID != retired.ID {
+				victim.Receive(p.ID, &wire.Vouching{Round: round ^ 1})
+			}
+		}
 		victim.hearFalseBallot(retired)
 		w.run(100 * time.Millisecond)
 	}

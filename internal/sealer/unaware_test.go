@@ -103,7 +103,10 @@ func TestNoLostOrEmptyNodeAnswersForOneThatWasAway(t *testing.T) {
 				w.waitsForTheLog()
 				w.coldStart(newer)
 				startNodes(w.nodes...)
-				w.giveTheWordIfAsked()
+				// One keeper without a mark needs no operator. Those that stopped at the first mark may have none either.
+				if slices.ContainsFunc(w.nodes[1:], func(n *standIn) bool { return n.register.Mark.Index == 0 }) {
+					w.giveTheWordIfAsked()
+				}
 				w.seals(2)
 			})
 		}

@@ -124,6 +124,8 @@ func TestWhichTimesAreRefused(t *testing.T) {
 		"full stops":                    {newPast(0).until(20).stop(time.Hour, 0).stop(time.Second, 0).until(40).stop(year, 0).until(70), ""},
 		"epochs that are all long":      {newPast(0).seal(time.Minute, 0, true).seal(time.Minute, 0, true).seal(time.Minute, 0, true), ""},
 		"an hour ahead":                 {wrongFor(time.Hour), "19-45"},
+		"ahead for one epoch":           {newPast(0).until(15).step(time.Hour).step(0).until(70), "14-15"},
+		"reset for one epoch":           {newPast(0).until(15).step(reset).step(0).until(70), "14-15"},
 		"an hour behind":                {wrongFor(-time.Hour), "19-45"},
 		"reset":                         {wrongFor(reset), "19-45"},
 		"six seconds ahead":             {wrongFor(6 * time.Second), "19-47"},
