@@ -557,6 +557,15 @@ guard "a retirement's wait for every staying sealer" internal/sealer TestNoSeale
 guard "a founder's wait for the operator's word" internal/sealer TestDisksThatAreAsOld \
 	internal/sealer/consensus/founding/founding.go 'len(keepers) > 0 && len(emptied) >=' 'false && len(emptied) >='
 
+guard "telling an earlier boot's vouchers from this one's" internal/sealer TestARetiredSealerMisleadsNo \
+	internal/sealer/assurance/assurance.go 'from.IsSealer() && m.Round == g.round()' 'from.IsSealer()'
+
+guard "a keeper that stays emptied until a notice" internal/sealer TestAFrozenSealerSignsNothing \
+	internal/sealer/keeper/keeper.go 'r.Emptied = true' ''
+
+guard "a founder's choice of boots before its ballot" internal/sealer TestAFrozenSealerSignsNothing \
+	internal/sealer/consensus/founding/founding.go 'f.phase = Founded' 'f.phase = Founded; for i, p := range f.keepers.Sealers() { f.boots[i] = f.stances[p].Boot }'
+
 guard "the right to a first start" internal/sealer/consensus/founding TestFounding \
 	internal/sealer/consensus/founding/founding.go 'if f.log.HasSealed(base) {' 'if true {'
 

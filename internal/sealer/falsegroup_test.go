@@ -109,6 +109,15 @@ func TestAFullStopWaitsBesideAnEmptiedKeeperOfThreeThatWereUp(t *testing.T) {
 	})
 }
 
+// The name is left from a time when that node was away. It is back, with its marks.
+func TestANameThatWasLeftInAUnitFileIsNoWordOnAnotherNode(t *testing.T) {
+	t.Parallel()
+	w := onOneKeeperOfThree(t, 1)
+	w.sealers[0].lost = []wire.Peer{w.nodes[2].id}
+	w.startBesideAnEmptiedNode(w.copyDisks())
+	w.waitsFor(operatorsWord)
+}
+
 func TestAFullStopOutlastsAnEmptiedKeeperOfFour(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := agreeingOf(t, 3, 4, seed)

@@ -240,7 +240,11 @@ func (n *standIn) receive(from wire.Peer, m wire.Message) {
 	if n.down {
 		return
 	}
-	if keeper.Step(&n.register, m) {
+	step := keeper.Step
+	if n.epoch == wire.NoEpoch {
+		step = keeper.StepBeforeNotice
+	}
+	if step(&n.register, m) {
 		n.Send(n.id, from, keeper.Answer(n.register, m, n.shown()))
 	}
 	switch m := m.(type) {
@@ -258,6 +262,7 @@ func (n *standIn) receive(from wire.Peer, m wire.Message) {
 		if m.Epoch <= n.registered {
 			n.Fatalf("%v began after epoch %d, and was told of epoch %d (R11)", n.id, n.registered, m.Epoch)
 		}
+		n.register.Emptied = false
 		n.checkShards(m.SignedRoot, m.Shards)
 		n.toldDelay = day + n.Now() - m.SentAfter
 		n.toldAhead = n.sawRoot(m.SignedRoot).Time.Add(m.Age).Sub(n.TrueTime())

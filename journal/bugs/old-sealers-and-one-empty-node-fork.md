@@ -23,7 +23,7 @@ A founder also used to remember that it had once seen no mark, and then skipped 
 
 The first draft spared a sealer that had kept running. But one that is cut off is as far behind as an old disk: when the other two machines of three sealed and then lost their disks, it signed their epochs again.
 It now waits if most keepers are emptied. It also repeated its last mark to the emptied keepers, which then no longer looked emptied, so a sealer without a leader sends none (`TestASealerThatKeptRunningSignsNothingAgainBesideTwoEmptiedMachines`).
-A mark that is already on its way can still do that, or one from a sealer that was frozen in the few milliseconds between a commit and its marks, if it arrives only after most keepers' disks were replaced.
+A mark that was already on its way could still do that, which was [a bug of its own](frozen-sealer-signs-again.md).
 
 These are 27 histories in which all sealers and one node go back, on three to five nodes:
 

@@ -100,6 +100,9 @@ type Register struct {
 	Prepared, Mark SignedMark
 	Trail          Trail   // of Mark
 	Leaving        Leaving // the last of which a sealer has warned
+	// Emptied says that the keeper had no mark before, and that its node has since been given no notice.
+	// It may then have forgotten later marks than Mark, which can come from a sealer that was frozen.
+	Emptied bool
 }
 
 // Promise returns the ballot below which the keeper takes nothing.
@@ -117,6 +120,7 @@ func (r *Register) Walk(c *codec.C) {
 	r.Trail.Walk(c)
 	if release.Six.In(c) {
 		r.Leaving.Walk(c)
+		c.Bool(&r.Emptied)
 	}
 }
 

@@ -28,6 +28,7 @@ type Service struct {
 	newest  atomic.Pointer[Root]
 	files   rootFiles
 	writing bool
+	noticed bool // this boot has had a notice; it belongs to the node's loop
 
 	statements *statements.Holder
 	fetching   bool
@@ -40,6 +41,7 @@ func Open(env machine.Env, fs vfs.FS, dir string) (*Service, error) {
 	if s.Keeper, err = keeper.Open(env, fs, dir, func() []byte { return s.Newest().Signed }); err != nil {
 		return nil, err
 	}
+	s.AwaitNotice()
 	root, err := s.files.open(env.Log())
 	if err != nil {
 		return nil, errors.Join(err, s.Close())

@@ -20,8 +20,12 @@ func (s *Service) Statements() *statements.Holder {
 	return s.statements
 }
 
-// Noticed takes the statement in a sealer's notice. It is called on the node's loop, before Store gets that notice's root.
+// Noticed takes a sealer's notice to this boot, with its statement. It is called on the node's loop, before Store gets that notice's root.
 func (s *Service) Noticed(sealer wire.Peer, n *wire.Notice) {
+	if !s.noticed {
+		s.noticed = true
+		s.env.Post(s.HadNotice)
+	}
 	held, err := s.statements.Join(&wire.Stated{Statement: bytes.Clone(n.Statement)})
 	if err != nil || held.Epoch != n.Epoch {
 		return

@@ -172,14 +172,14 @@ func (r *Replica) namedKeepers() []wire.Peer {
 	return slices.Compact(named)
 }
 
-// startGroup starts Raft at a base that is kept, with the boots that have just been heard.
+// startGroup starts Raft at a base that is kept, with the boots that the founder has chosen.
 func (r *Replica) startGroup(base wire.LogMark) {
 	if err := r.continueFrom(base, nil); err != nil {
 		r.fail(err)
 		return
 	}
 	members := new(raftpb.ConfState)
-	for seat, boot := range r.founder.Boots(r.timing.clock) {
+	for seat, boot := range r.founder.Boots() {
 		members.Voters = append(members.Voters, max(uint64(boot), vacant(seat)))
 	}
 	r.env.Log().Info("the sealer founds a group", "ballot", base.Ballot.Count, "entry", base.Index)

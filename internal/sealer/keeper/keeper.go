@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/logfile"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -22,7 +23,7 @@ import (
 // maxWaiting bounds the requests that wait for the disk. Sealers repeat theirs, so the oldest are dropped.
 const maxWaiting = 32
 
-// Step is the whole rule of a keeper. It ignores a request below its promise, and a mark that leaves the log which
+// Step is the rule of a keeper. It ignores a request below its promise, and a mark that leaves the log which
 // the same group has marked. Otherwise it keeps the higher ballot, mark or warning. It reports whether m is a request to a keeper at all.
 func Step(r *wire.Register, m wire.Message) bool {
 	switch m := m.(type) {
@@ -43,6 +44,19 @@ func Step(r *wire.Register, m wire.Message) bool {
 		return false
 	}
 	return true
+}
+
+// StepBeforeNotice is Step while the keeper's node has had no notice in this boot. A mark alone does not show that
+// its group still lives, so one that comes to a keeper without any leaves that keeper visibly emptied. A notice ends
+// that, since the log has then registered the boot, and so has been kept past all that the keeper can have forgotten.
+func StepBeforeNotice(r *wire.Register, m wire.Message) bool {
+	blank := r.Mark.Index == 0
+	isRequest := Step(r, m)
+	// Every keeper is blank at a registry's first start, which has rules of its own.
+	if blank && r.Mark.Index != 0 && !logfile.IsFirst(r.Mark.LogMark) {
+		r.Emptied = true
+	}
+	return isRequest
 }
 
 // IsRequest reports whether m is meant for a keeper.
@@ -72,6 +86,7 @@ type Keeper struct {
 	read           bool // stored is what the file had; until then the keeper is silent
 	busy           bool // a job is using the file
 	failing        bool // the last one failed
+	awaitsNotice   bool
 }
 
 type waiter struct {
@@ -125,6 +140,16 @@ func (k *Keeper) Close() error { return k.file.close() }
 // Stored returns the register as it is on the disk.
 func (k *Keeper) Stored() wire.Register { return k.stored }
 
+// AwaitNotice has a node's keeper go by [StepBeforeNotice] until HadNotice is called.
+func (k *Keeper) AwaitNotice() { k.awaitsNotice = true }
+
+// HadNotice takes the word that a sealer has sent a notice to this boot of the node.
+func (k *Keeper) HadNotice() {
+	if k.awaitsNotice = false; k.wanted.Emptied {
+		k.Ask(new(wire.KeeperSurvey), func(*wire.KeeperAnswer) {}) // It must be on the disk before the power fails.
+	}
+}
+
 // Receive takes a stream message, and answers it if it is a sealer's request to a keeper.
 func (k *Keeper) Receive(from wire.Peer, m wire.Message) {
 	if from.IsSealer() {
@@ -141,7 +166,12 @@ func (k *Keeper) Ask(request wire.Message, reply func(*wire.KeeperAnswer)) {
 		k.readAgain()
 		return
 	}
-	Step(&k.wanted, request)
+	if k.awaitsNotice {
+		StepBeforeNotice(&k.wanted, request)
+	} else {
+		Step(&k.wanted, request)
+		k.wanted.Emptied = false
+	}
 	k.waiting = append(slices.Delete(k.waiting, 0, max(0, len(k.waiting)+1-maxWaiting)), waiter{request, reply})
 	k.flush()
 }

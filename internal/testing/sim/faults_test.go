@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -403,8 +404,9 @@ func twin(c *cluster, p *process) func() {
 	return c.endTwin
 }
 
-// answerForEmptiedKeepers plays the operator until stop is called. If the sealers of a registry with three nodes ask
-// for the word that their disks are the newest, it restarts one with a node named as lost. Larger ones get no answer.
+// answerForEmptiedKeepers plays the operator until stop is called. If the sealers of a registry with three nodes ask for
+// the word that their disks are the newest, it restarts one with the emptied node named as lost. It answers only for
+// a node whose disk a fault has harmed, and never in a larger registry, so that any other wait fails the test.
 func (c *cluster) answerForEmptiedKeepers() (stop func()) {
 	lost, stopped := c.lost, len(c.nodes) > 3
 	var look func()
@@ -413,11 +415,14 @@ func (c *cluster) answerForEmptiedKeepers() (stop func()) {
 			return
 		}
 		for _, p := range c.sealers {
-			if p.sealer() != nil && strings.Contains(p.sealer().Waiting(), "the operator's word that no sealer has a newer disk") {
-				c.Tell("the operator gives the word")
-				c.lost = []wire.Peer{c.nodes[0].ID}
-				p.Kill()
-				return
+			for _, n := range c.nodes {
+				asks := fmt.Sprint("the operator's word that no sealer has a newer disk, since the marks of ", n.ID, " are gone")
+				if n.harmedAt != 0 && p.sealer() != nil && strings.Contains(p.sealer().Waiting(), asks) {
+					c.t.Log("the operator gives the word")
+					c.lost = []wire.Peer{n.ID}
+					p.Kill()
+					return
+				}
 			}
 		}
 		c.After(time.Second, look)

@@ -309,3 +309,31 @@ func TestANodeThatWasAwayGetsItsFirstEpochWithTheOthers(t *testing.T) {
 	}
 	c.finish()
 }
+
+// A mark could have come from a sealer that was frozen, so only a notice shows that the sealers went on after the loss.
+func TestAnEmptiedNodeOfThreeNeedsNoOperatorOnceItHasHadANotice(t *testing.T) {
+	for _, noticed := range []bool{false, true} {
+		t.Run(fmt.Sprint(noticed), func(t *testing.T) {
+			c := scenario(t, oneShard)
+			emptied := c.nodes[2]
+			c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+				_, isNotice := m.(*wire.Notice)
+				return isNotice && to == emptied.ID && !noticed
+			}
+			c.wipe(emptied)
+			c.Run(3 * c.interval)
+			c.fullStop()
+			c.startAllBut()
+			if noticed {
+				c.resumesInTime(c.Now())
+			} else {
+				c.Run(resumeLimit)
+				asks := func(p *process) bool { return strings.HasSuffix(p.sealer().Waiting(), "the marks of node-3 are gone") }
+				if !slices.ContainsFunc(c.sealers, asks) {
+					t.Error("no sealer waits for the operator")
+				}
+			}
+			c.finish()
+		})
+	}
+}

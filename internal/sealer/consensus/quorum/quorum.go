@@ -40,7 +40,7 @@ type Record struct {
 	SurveyedAt time.Duration
 
 	trail              wire.Trail // of Mark
-	remembers          bool       // its last answer had a mark
+	remembers          bool       // its last answer had a mark, and did not call it emptied
 	promised           bool       // its last answer had a promise
 	unchecked          bool       // its last answer had a mark that this sealer could not believe
 	owes               bool       // it has not answered since owesSince
@@ -102,7 +102,7 @@ func (t *Tracker) Expects(p wire.Peer) bool { return t.records[p] != nil }
 func (t *Tracker) Hear(from wire.Peer, a *wire.KeeperAnswer, now time.Duration) {
 	r := t.records[from]
 	r.owes, r.unchecked = false, false
-	r.remembers, r.promised = a.Mark.Index != 0, a.Promise() != wire.Ballot{}
+	r.remembers, r.promised = a.Mark.Index != 0 && !a.Emptied, a.Promise() != wire.Ballot{}
 	if r.Promise.Less(a.Promise()) {
 		r.Promise = a.Promise()
 	}
