@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -109,7 +109,7 @@ func TestANodeThatIsCutOffHidesNoStepBack(t *testing.T) {
 
 func TestASearchByTimeNeedsNoTiles(t *testing.T) {
 	f, dated := newMisdatedFake(t)
-	f.setAll(notFinding(func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/tile/") }))
+	f.setAll(notFinding(func(r *http.Request) bool { return strings.Contains(r.URL.Path, httpwire.PathTiles) }))
 	reader := f.client(client.Options{})
 	if root, err := reader.RootAt(t.Context(), dated(10).Add(time.Second)); err != nil || root.Epoch != 10 {
 		t.Errorf("got %v and %v for epoch 10", root, err)

@@ -155,6 +155,23 @@ Both old bounds of the last two were tried, by another than the auditor, who agr
 | `TestRootsKeepTimeWhileTheKeepersChurn` | It waits for its last scheduled stop before it heals the faults | Left, and checked by another. The faults, seed and limits are the same |
 | Four cases of the hold's tests | They expect the hold to last | Left, and checked by another. They had demanded [a loss that freed nothing](size-of-the-hold.md) |
 
+## The sealers' tests that changed since 3a833e14
+
+A tester (a model) who wrote none of these changes read them.
+
+| Test | How it changed | Verdict |
+|---|---|---|
+| The simulation's `settle` | Among three nodes it gave the operator's word whenever asked, and always named the first node | **Tightened.** It names the node that the sealers call emptied, and only if a fault has harmed that disk. The old form relied on [a bug](bugs/leftover-name-gives-the-word.md), and would have hidden a wait with no cause. It hid none: a whole run passes, and gives the word six times |
+| `TestNoLostOrEmptyNodeAnswersForOneThatWasAway` | It gave the word at every size | **Tightened.** It gives none while only one keeper lacks a mark |
+| `insist`, in the tests of retired sealers | It no longer replayed answers that were meant for an earlier boot | **Restored.** No test failed without that check, and `scripts/sabotage.sh` now has the case |
+| `TestASearchByTimeNeedsNoTiles` | Deleted | **Restored.** It passes as it was |
+| Five tests that became `TestWhichTimesAreRefused` | The table is exact, and so stricter, but lacked a single misdated root | **Two rows added** |
+| The other tests that now give the word, or `--lost` on each sealer, or `--without` | They expect the waits of the new design | Right. The full stops first require the wait or give the word only if asked, and `TestAFullStopOutlastsAnEmptiedKeeperOfFour` keeps the start without an operator. The storms' helper answers only for an emptied node of three |
+| The deleted tests of the three-second inquiry, such as `TestOneNodeThatIsNoKeeperExposesARetiredSealer` | The inquiry is gone | Right. Their successors give the victim no informant at all |
+| The tests of watches, in Go and TypeScript | An epoch must now be gone by a statement, and the rule of two seeds went | Right, and stricter: the liar may be the only seed or a front. The test on real processes lost its second put, and now checks that the epoch had left the window |
+| `TestNodesThatAreAllCutOffHideNoStepBack` | A time before a jump that nothing has undone is refused, where it was answered | Right. That is the design's stated cost, and the manual lists it |
+| `TestSealerOnAFullDiskEndsAndReturns` | One end and a wait, for three ends | Right. The process now waits by design, and the test still requires its return |
+
 ## Limits that changed with the TypeScript tests' clock
 
 The tests that went onto [the simulated clock](typescript-test-clock.md) kept their limits. These, which stay on the real one, did not.
