@@ -50,8 +50,9 @@ func (n *Node) surveyHold() *hold.Survey {
 		return nil
 	}
 	survey := &hold.Survey{Epochs: held, Pins: n.recovery.Pins(), FreeBytes: n.room.SpareBytes(), Margins: n.room.Margins()}
-	survey.OutgrownBytes = n.room.OutgrownBytes()
+	survey.OutgrownBytes, survey.Deleting = n.room.OutgrownBytes(), n.upkeep.Dropping()
 	for _, s := range n.shards.All() {
+		survey.Deleting = survey.Deleting || n.recovery.Gone(s.Copy)
 		past := store.Past{Shard: s.Shard(), FromEpoch: held.First, ToEpoch: held.End}
 		past.PinnedSeqs, past.PinnedEpochs = n.recovery.AgePins(s.Copy)
 		leftover := s.Listed() && (!s.Follows() || s.State().Absorbed())

@@ -30,6 +30,8 @@ type Survey struct {
 	Epochs wire.Epochs
 	Pins   []uint64
 	Shards []Shard
+	// Deleting says that shards are being deleted, whose room has yet to show in the figures below.
+	Deleting bool
 	// These are as in wire.HoldCost.
 	FreeBytes, OutgrownBytes int64
 	Margins                  []int64
@@ -89,6 +91,8 @@ func (m *Meter) Report(now *Survey) *wire.HoldCost {
 	last := m.measured
 	if last == nil || !slices.Equal(last.Pins, now.Pins) {
 		return nil // A new pin may keep what was measured.
+	} else if last.Deleting || now.Deleting {
+		return nil // The room that is on its way may be all that the node needs.
 	}
 	cost := &wire.HoldCost{
 		Epochs: last.Epochs, FreeBytes: now.FreeBytes, Margins: now.Margins,

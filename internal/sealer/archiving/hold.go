@@ -69,7 +69,7 @@ func (j *Judge) Review(s *ledger.State, copies Copies) Verdict {
 	unheld := s.Unheld()
 	for p, b := range j.machines {
 		// The trouble of a node that has no shards holds nobody up.
-		if n := s.Node(p); !b.describes(s) || !p.IsSealer() && (n == nil || len(n.Holds) == 0) {
+		if n := s.Node(p); !b.describes(s) || !p.IsSealer() && (n == nil || len(n.Holds) == 0 || b.predatesRelease(s, p)) {
 			continue
 		}
 		// Most machines are far from any limit, and are spared a look at the copies of their leftovers.
@@ -96,6 +96,14 @@ func (j *Judge) Review(s *ledger.State, copies Copies) Verdict {
 func (b *burden) describes(s *ledger.State) bool {
 	start := s.WindowStart()
 	return b.Epochs.End+staleEpochs >= start+s.HeldEpochs && 2*start < b.Epochs.First+b.Epochs.End
+}
+
+// predatesRelease reports whether b counts a shard that p has since been let delete. That room may be all that it needs.
+func (b *burden) predatesRelease(s *ledger.State, p wire.Peer) bool {
+	return slices.ContainsFunc(b.Leftovers, func(l wire.Leftover) bool {
+		shard := s.Shard(l.Shard)
+		return shard == nil || !slices.Contains(shard.Holders(), p)
+	})
 }
 
 // relievedBy returns what the machine needs and would get, if the hold ended and some of its leftovers went.

@@ -17,7 +17,7 @@ var held = wire.Epochs{First: 100, End: 200}
 func holding() *ledger.State {
 	s := &ledger.State{
 		Nodes:  []*ledger.Node{nil, {PeerInfo: wire.PeerInfo{ID: 1}, Holds: []uint32{0}}, {PeerInfo: wire.PeerInfo{ID: 2}}},
-		Shards: []*ledger.Shard{{}},
+		Shards: []*ledger.Shard{{ShardState: wire.ShardState{Leaving: []wire.Peer{1}}}, {}},
 	}
 	s.Epoch, s.WindowEpochs, s.HeldEpochs = 210, 10, 100
 	return s
@@ -78,6 +78,7 @@ func TestTheHoldEndsOnlyIfThatHelpsAndNothingGentlerWould(t *testing.T) {
 		"one that goes with the hold":  {from: 1, cost: leftover, copies: copies{true, false}, ends: true},
 		"one that was absorbed":        {from: 1, cost: leftover, absorbed: true, ends: true},
 		"one that does not exist":      {from: 1, cost: with(func(c *wire.HoldCost) { c.DiskBytes, c.Leftovers = 0, []wire.Leftover{{Shard: 9, DiskBytes: gib}} })},
+		"one that has been released":   {from: 1, cost: with(func(c *wire.HoldCost) { c.Leftovers = []wire.Leftover{{Shard: 1}} })},
 		"an outgrown node":             {from: 1, cost: outgrown, copies: copies{true, true}, isRelieve: true},
 		"steps that memory can spare":  {from: 1, cost: wire.HoldCost{Epochs: held, MemoryBytes: mib, MostMemoryBytes: mib}},
 		"steps that it cannot spare":   {from: 1, cost: wire.HoldCost{Epochs: held, MemoryBytes: mib + 1, MostMemoryBytes: mib}, ends: true},

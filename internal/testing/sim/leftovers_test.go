@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -202,6 +203,37 @@ func TestAnOutgrownNodeGetsItsMemoryBackDuringAHold(t *testing.T) {
 			c.checkReleased(true)
 			c.checkHold(first, false)
 			c.checkProven(first)
+		})
+	}
+}
+
+// Node 3 keeps one of two shards. The end of the hold would give it enough room, and so does deleting the other shard.
+func TestAnEarlyReleaseThatGivesRoomSparesTheHold(t *testing.T) {
+	t.Parallel()
+	for name, syncTime := range map[string]time.Duration{"a quick disk": 0, "a slow deletion": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			l := roomLayout()
+			l.nodes, l.shards, l.window = 4, 2, 3
+			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+			c := &archived{cluster: scenario(t, l)}
+			c.writeAll(large)
+			first := c.beginHold()
+			c.writeAll(large)
+			c.seals(2 * l.window)
+			c.moveOffNodeThree()
+			c.seals(4 * l.window)
+
+			disk, usedBytes := &c.nodes[2].Disk, c.nodes[2].Disk.Files.Bytes()
+			leave := func(spareBytes int) {
+				disk.FreeBytes = func() uint64 { return uint64(spareBytes + usedBytes - disk.Files.Bytes()) }
+			}
+			leave(48 << 20)
+			c.seals(4)
+			leave(128<<20 - keyCount*largeBytes/8)
+			c.await("the early release", func() bool { return len(c.shard().Leaving) == 0 })
+			disk.SyncTime = max(disk.SyncTime, syncTime)
+			c.seals(10 * l.window)
+			c.checkHold(first, false)
 		})
 	}
 }
