@@ -106,11 +106,13 @@ func (a *Archive) keepLease(ctx context.Context) {
 // renewLease makes one round. It asks the keepers only if the sealers are not enough.
 func (a *Archive) renewLease(ctx context.Context) {
 	began, r := a.cfg.Uptime(), *a.lease.roll.Load()
-	if len(r.agreed.Peers) == 0 { // It has not had a list of archives in this format.
+	if len(r.proposed.Peers) == 0 { // It has not had a list of archives in this format.
 		for _, seat := range a.cfg.Sealers() {
-			r.agreed.Peers = append(r.agreed.Peers, seat.ID)
+			r.proposed.Peers = append(r.proposed.Peers, seat.ID)
 		}
-		r.proposed = r.agreed
+	}
+	if len(r.agreed.Peers) == 0 { // While the ledger has no list, a change of the retention waits for the archive itself.
+		r.agreed = r.proposed
 	}
 	answered := map[wire.Peer]bool{}
 	has := func(p wire.Peer) bool { return answered[p] }

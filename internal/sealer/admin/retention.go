@@ -47,13 +47,15 @@ func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Du
 	}
 	var spreadAt time.Time // since when every archive knows, or must learn it to renew its lease
 	for {
-		var unaware, missing []wire.Peer
+		var unaware, missing, unleased []wire.Peer
 		for _, a := range d.Sealer.State().Archives {
 			if has[a.ID] {
 				continue
 			}
 			unaware = append(unaware, a.ID)
-			ask(a.ID)
+			if ask(a.ID); len(a.Lessors.Peers) == 0 {
+				unleased = append(unleased, a.ID)
+			}
 			lacking := a.Lessors.Without(func(p wire.Peer) bool { return has[p] })
 			if !a.Lessors.Spread(func(p wire.Peer) bool { return has[p] }) {
 				missing = append(missing, lacking...)
@@ -62,7 +64,8 @@ func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Du
 				ask(p)
 			}
 		}
-		if len(missing) > 0 {
+		spread := len(missing) == 0 && len(unleased) == 0
+		if !spread {
 			spreadAt = time.Time{}
 		} else if spreadAt.IsZero() {
 			spreadAt = time.Now()
@@ -70,11 +73,14 @@ func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Du
 		// An archive that is up learns within an epoch, which spares the operator the wait.
 		if len(unaware) == 0 {
 			return 0, nil
-		} else if len(missing) == 0 && (ctx.Err() != nil || time.Since(spreadAt) >= d.Welcome.Settings.EpochInterval+time.Second) {
+		} else if spread && (ctx.Err() != nil || time.Since(spreadAt) >= d.Welcome.Settings.EpochInterval+time.Second) {
 			return max(0, wire.ServingTime+servingSlack-time.Since(spreadAt)), nil
+		} else if ctx.Err() != nil && len(unleased) > 0 {
+			return 0, wire.Failf(wire.Unavailable, "the change is committed, but %v may still run an earlier release, which would go on "+
+				"serving by the earlier retention: start it with this release, or stop it for good and remove it", wire.Names(unleased))
 		} else if ctx.Err() != nil {
 			return 0, wire.Failf(wire.Unavailable, "the change is committed, but %v may go on serving by the earlier retention, "+
-				"since %v have not heard of it either: start them, or remove the archive",
+				"since %v have not heard of it either: start them, or stop the archive for good and remove it",
 				wire.Names(unaware), wire.Names(slices.Compact(slices.Sorted(slices.Values(missing)))))
 		}
 		select {

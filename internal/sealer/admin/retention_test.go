@@ -38,8 +38,9 @@ func TestRetainReturnsOnlyOnceNoArchiveCanServeByTheOldRetention(t *testing.T) {
 	archive, sealers := wire.Archive(1), []wire.Peer{wire.Sealer(1), wire.Sealer(2), wire.Sealer(3)}
 	for name, test := range map[string]struct {
 		down, deaf []wire.Peer
-		waits      bool
-		refusal    string
+		// converted says that the archive is from before format 6, and has not reported since.
+		converted, waits bool
+		refusal          string
 	}{
 		"all are up":                       {},
 		"the archive knows, and few else":  {down: []wire.Peer{1, 2, sealers[1], sealers[2]}},
@@ -48,12 +49,17 @@ func TestRetainReturnsOnlyOnceNoArchiveCanServeByTheOldRetention(t *testing.T) {
 		"so is another machine":            {down: []wire.Peer{archive, 4, sealers[2]}, waits: true},
 		"two keepers may be beside it":     {down: []wire.Peer{archive, 4}, deaf: []wire.Peer{1}, refusal: "since node-1,node-4 have not"},
 		"two sealers could give it leases": {down: []wire.Peer{archive}, deaf: sealers[1:], refusal: "archive-1 may go on serving"},
+		"it may run an earlier release":    {down: []wire.Peer{archive}, converted: true, refusal: "archive-1 may still run an earlier release"},
+		"it has just been upgraded":        {converted: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := &stating{newApplying(t), before, after, test.down, test.deaf}
 				s.admit(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:1"})
 				s.ledger.Epoch, s.ledger.Archives[0].Lessors.Peers = 0, append([]wire.Peer{1, 2, 3, 4}, sealers...)
+				if test.converted {
+					s.ledger.Archives[0].Lessors = wire.Lessors{}
+				}
 				s.desk.Sealer, s.desk.Welcome.Settings.EpochInterval = s, 2*time.Second
 				began := time.Now()
 				change := &wire.Amendment{Archive: &wire.ArchiveChange{Retain: &wire.Retention{For: time.Second}}}

@@ -158,11 +158,10 @@ func (l *Ledger) addArchive(place wire.PeerInfo, keys wire.KeyRange) (wire.Peer,
 	return place.ID, nil
 }
 
-// convertArchives gives the archives of an earlier format their lessors, and the failure domains of their hosts.
+// convertArchives gives the archives of an earlier format the failure domains of their hosts. Each gets its lessors
+// only by its own report, since until then it may still run a release that serves without a lease.
 func (l *Ledger) convertArchives() {
-	lessors := l.Directory().Lessors()
 	for i := range l.Archives {
-		l.editArchive(i).Lessors = lessors
 		l.settleHost(placement.LocationOf(l.Archives[i].PeerInfo).Host)
 	}
 }

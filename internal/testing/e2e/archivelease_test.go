@@ -90,3 +90,25 @@ func TestAnArchiveServesOnALease(t *testing.T) {
 	restart(func() error { return askDirectly(archive, kept) })
 	check("with --lost")
 }
+
+// The operator forgets the archive's machine in the full stop. Its release serves without a lease.
+func TestRetainFailsBesideAnArchiveThatWasNotUpgraded(t *testing.T) {
+	t.Parallel()
+	s := startOldSite(t, FifthRelease)
+	s.join("--archive")
+	archive, others := s.machines[len(s.machines)-1], s.machines[:len(s.machines)-1]
+	cutPower(t, others)
+	for _, m := range others {
+		m.restart(Binary(t))
+	}
+	for _, m := range others {
+		m.awaitReady()
+	}
+	retain := func() Output { return Run(t, "", "retain", "1s", "--config", s.config) }
+	retain().want(t, 1, "archive-1 may still run an earlier release")
+
+	archive.restart(Binary(t))
+	archive.awaitReady()
+	archive.stop()
+	retain().want(t, 0, "")
+}
