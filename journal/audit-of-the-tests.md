@@ -182,3 +182,21 @@ The tests that went onto [the simulated clock](typescript-test-clock.md) kept th
 | "a live cluster, from another origin, past a liar" | Requests have 120 s, for 10 | The honest nodes are now held until the liar has been caught. It asserts answers, and no time |
 | "a reply is bounded in size and time" | The reply of 65 MiB has no timeout, for 10 s | Only its size may end it. The 50 ms of the other half are unchanged |
 | All that start a cluster and name no window | A window of 7,200 epochs, for 600 | None of them expects an epoch to leave it |
+
+## Tests of the hold, the formats and reads that changed since 3a833e14
+
+A tester (a model) who wrote none of these changes compared each with its old form.
+
+| Tests | Verdict |
+|---|---|
+| `TestASealerEndsOnlyAHoldThatFillsItsDisk` | **Eased.** It filled only a follower's disk, where it had filled the leader's. It now does both |
+| `TestMostSealersConfirmOrUndoAWordThatAnEarlierReleaseSaved`, for three tests of one signature | **Eased.** It no longer repeated the lie after the correction. Restored. Its case of notices is rightly gone, since a node with unconfirmed seats does not start |
+| The hold's cases of a shard that has left, and of an outgrown node | Rightly changed: they expect a release with no loss, which is stricter. All had one shard, which [hid a loss](bugs/hold-ends-after-an-early-release.md) |
+| `TestAHoldLeavesANodeHalfOfItsRoom`, and the other tests of the hold | Rightly changed. They now go through the disks' free bytes and the reports. A node that is short no longer ends a hold that cannot help it |
+| `TestMove`, `TestAFormerHolderThatIsDamagedDeletesItsFolder` | Rightly changed. A pin keeps a former holder only until it is copied, which `TestAFormerHolderGoesOnceTheMembersHaveItsPin` checks both ways |
+| The tests of missed and false purges, two of expiry, and `TestAPowerCutAtAnyWriteLosesNothingReported` | As strict or stricter. A false word may no longer stop reads. The power cut's further epoch only brings the statement in line with the list |
+| The rolling upgrade from the last release, and the cases of format 4 in seating, `remove`, drains, moves and domains | Rightly deleted, or run in format 6. The full stop has a recorder and power cuts. `TestAMachineThatIsUpgradedAloneCanGoBack` has all its checks, for three releases |
+| The tests that expected `ErrMisled`, or that use `Recall` for `Hear` | Rightly changed. They still require the true seats, and now that no process ends |
+| The chart's tests | Stricter: they add a sidecar and seven cases of seats |
+| The search's test, the two of guesses, and the tile's | Rightly changed with the search's removal. The refusals must now name the former holder, and a node that lags must serve more tiles |
+| The importer's old line ends, and `TestT10SlowDisksStarveNoTransactions` | The first now imports the exact record. The second has the same load and limits |

@@ -216,6 +216,7 @@ func TestMostSealersConfirmOrUndoAWordThatAnEarlierReleaseSaved(t *testing.T) {
 		if l.check(r.Hear(l.joint(2, l.seats[2], 1, 4))); r.Unconfirmed() {
 			t.Errorf("%s: most sealers have not confirmed the seats", name)
 		}
+		_ = r.Hear(saved) // A retired sealer's is refused, and none is believed again.
 		l.wantSeats(r, l.seats[2])
 	}
 }

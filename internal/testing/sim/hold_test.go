@@ -157,20 +157,21 @@ func TestASealerEndsOnlyAHoldThatFillsItsDisk(t *testing.T) {
 		"another file has left it a bit": {4 << 10, 512, false},
 		"it fills as the hold grows":     {96 << 10, 1 << 10, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			l := oneShard
-			l.window = 3
-			c := &archived{cluster: scenario(t, l)}
-			id := c.admit()
-			first := c.directory().Find(id).Joined
-			c.seals(3 * l.window)
-			follower := c.sealers[slices.IndexFunc(c.sealers, func(p *process) bool { return p != c.leadingSealer() })]
-			for freeBytes := test.freeBytes; freeBytes >= -4*test.epochBytes; freeBytes -= test.epochBytes {
-				follower.Disk.FreeBytes = func() uint64 { return uint64(max(0, freeBytes)) }
-				c.seals(1)
-			}
-			c.checkHold(first, test.ends)
-		})
+		for role, leads := range map[string]bool{"the leader": true, "a follower": false} {
+			t.Run(name+", on "+role, func(t *testing.T) {
+				l := oneShard
+				l.window = 3
+				c := &archived{cluster: scenario(t, l)}
+				first := c.beginHold()
+				c.seals(3 * l.window)
+				short := c.sealers[slices.IndexFunc(c.sealers, func(p *process) bool { return p == c.leadingSealer() == leads })]
+				for freeBytes := test.freeBytes; freeBytes >= -4*test.epochBytes; freeBytes -= test.epochBytes {
+					short.Disk.FreeBytes = func() uint64 { return uint64(max(0, freeBytes)) }
+					c.seals(1)
+				}
+				c.checkHold(first, test.ends)
+			})
+		}
 	}
 }
 
