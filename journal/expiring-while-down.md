@@ -42,5 +42,5 @@ With three keepers, one of the two sides must need all. That is `retain`, since 
 
 **What a statement lets expire** is worked out at each read, from its retentions and the roots' dates. So an archive that has a statement goes by it at once, and not only after its next round of upkeep.
 
-**What remains.** An archive whose disk is restored from before a change of keepers, and that then reaches only most of those former keepers, is served by them.
+**What remains.** An archive whose disk is restored from before a change of keepers, and that then reaches only most of those former keepers, [is served by them](bugs/former-keepers-give-a-lease.md).
 A report that is in flight while `retain` runs may change an archive's list, but that archive has then just had the new retention from a sealer. No option was timed.

@@ -174,6 +174,7 @@ func (a *Archive) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { a.scrub(ctx) })
 	running.Go(func() { a.keepLease(ctx) })
+	running.Go(func() { a.storeStatements(ctx) })
 	for warnings := newWarnings(); a.askDirectory(&wire.ArchivesRequest{}) != nil; {
 		warnings.Do(func() { a.cfg.Log.Warn("waiting for a sealer that knows this archive") })
 		a.admitReads()

@@ -1,12 +1,18 @@
 package archivist
 
 import (
+	"errors"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // outlastLeases lets the time pass for which every round so far has renewed a lease.
@@ -146,4 +152,57 @@ func TestAnArchiveAsksWhomeverTheLedgerMayHave(t *testing.T) {
 	check("while its report may be lost", 6, map[[3]wire.Peer]bool{{1, 2, 3}: false, {3, 4, 5}: false, {2, 3, 4}: true})
 	r = r.following(directory(13, proposed, 3, 4, 5), self)
 	check("in the end", 3, map[[3]wire.Peer]bool{{1, 2, 3}: false, {4, 5}: true})
+}
+
+// A lease needs nothing on the disk, since a restart ends it.
+func TestADiskWhoseWritesHangStopsNoReads(t *testing.T) {
+	w, m := archived(t, 10)
+	m.halt()
+	var hangs atomic.Bool
+	mended := make(chan struct{})
+	mend := sync.OnceFunc(func() { close(mended) })
+	defer mend()
+	m.fs = errorfs.Wrap(lockless{m.fs}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && hangs.Load() {
+			<-mended
+		}
+		return nil
+	}))
+	m.start()
+	w.seal()
+	m.keeps(0, 11)
+	hangs.Store(true)
+	for range 2 {
+		w.seal()
+		w.eventually("it has the newest statement", func() bool { return m.statements.Annexed().Epoch == w.epoch() })
+		w.outlastLeases()
+		w.eventually("its lease is renewed", func() bool { return m.leaseRefusal() == nil })
+		m.proves(0, 10)
+	}
+	stored := func() bool { return m.storedStatement.Load().Epoch == w.epoch() }
+	if stored() {
+		t.Error("it would show retain a statement that is not on its disk")
+	}
+	mend()
+	w.eventually("the statement is stored", stored)
+}
+
+// The backup names the nodes 1 and 2 as its only keepers. They and the archive then miss a purge, for which others were enough.
+func TestAnArchiveFromAnOldBackupGetsNoLeaseFromFormerKeepers(t *testing.T) {
+	w, m := archived(t, 10)
+	saved := *m.lease.roll.Load()
+	saved.agreed.Peers = []wire.Peer{wire.Sealer(1), 1, 2}
+	saved.proposed = saved.agreed
+	a := m.Archive
+	m.halt()
+	a.save(lessorsFile, &saved)
+	w.Nodes[0].Deaf, w.Nodes[1].Deaf = true, true
+	w.purge(6)
+	w.seal()
+	w.cut(true, wire.Sealer(1), 3)
+	var shown error
+	if m.start().read(t.Context(), 5) == nil {
+		shown = errors.New("it proves an expired epoch")
+	}
+	known.Bug(t, "former-keepers-give-a-lease", shown)
 }

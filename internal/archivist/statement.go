@@ -2,6 +2,7 @@ package archivist
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -16,8 +17,8 @@ var errNoAnnex = errors.New("the statement came without its annex")
 // Statements returns what the archive has.
 func (a *Archive) Statements() *statements.Holder { return a.statements }
 
-// takeStated checks an answer to a.statements.Request, and holds and stores it if it is news. Unless it
-// returns an error, the archive then goes by that statement or a later one. Calls must not overlap.
+// takeStated checks an answer to a.statements.Request, and holds it if it is news. Unless it returns
+// an error, the archive then goes by that statement or a later one. Calls must not overlap.
 func (a *Archive) takeStated(reply *wire.Stated) error {
 	old := a.statements.Annexed()
 	if old != nil && bytes.Equal(old.Signed, reply.Statement) {
@@ -32,12 +33,25 @@ func (a *Archive) takeStated(reply *wire.Stated) error {
 		return errNoAnnex
 	}
 	a.statements.Take(held)
-	if err := a.statements.Store(held); err == nil {
-		a.storedStatement.Store(held)
-	} else if !durable.IsFull(err) {
-		a.cfg.Log.Warn("the newest statement cannot be written", "error", err.Error())
-	}
 	return nil
+}
+
+// storeStatements writes each new statement until ctx ends. The lease does not wait for that, since a restart ends it.
+// So a disk whose writes are slow stops no reads. After a failure the next statement is tried.
+func (a *Archive) storeStatements(ctx context.Context) {
+	for next := uint64(0); ; {
+		held := a.statements.Await(ctx, (*statements.Holder).Annexed, next)
+		if held == nil || held.Epoch < next {
+			return
+		} else if next = held.Epoch + 1; held == a.storedStatement.Load() {
+			continue
+		}
+		if err := a.statements.Store(held); err == nil {
+			a.storedStatement.Store(held)
+		} else if !durable.IsFull(err) {
+			a.cfg.Log.Warn("the newest statement cannot be written", "error", err.Error())
+		}
+	}
 }
 
 // answerStatement gives the statement that the archive will go by even after a crash. A change of the retention waits for that.

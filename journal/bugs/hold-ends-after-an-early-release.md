@@ -13,4 +13,4 @@ Every test had one shard, so its node held nothing afterwards and was passed ove
 **Fix.** The leader passes over a report that counts a shard from which the node has since been released. The node sends no figures while it deletes a shard, since that room has yet to show in them.
 Without that second part, a deletion on a slow disk still ended the hold.
 
-**Cost.** If the release is not enough, the hold ends about two epochs after the deletion.
+**Cost.** If the release is not enough, the hold ends about two epochs after the deletion. A node whose deletions keep failing ends no hold.
