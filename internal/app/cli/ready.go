@@ -142,6 +142,7 @@ func probeProcess(ctx context.Context, dir string) (epoch uint64, _ error) {
 	if err != nil {
 		return 0, err
 	}
+	daemon.RecallNames(p)
 	if _, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathReady); err != nil {
 		return 0, err
 	}

@@ -113,6 +113,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
 	p.gate.saved, p.site.shutOut = p.useFormat, p.shutOut
 	p.useFormat(p.gate.format())
+	p.keepNames(ctx)
 	p.env.Learn(nil)
 	go p.watchDataLock(ctx, dataLock)
 	go p.env.Serve(ports.peers)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/keyshare"
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/node"
@@ -36,6 +37,7 @@ type env struct {
 	self    wire.Peer
 	key     *keyshare.Holder
 	gate    *gate
+	scout   dial.Scout
 	// learning keeps older seats from reaching the transport after newer ones.
 	learning sync.Mutex
 	// clockOffset is Options.ClockOffset.
@@ -79,6 +81,7 @@ func (e *env) Learn(peers []wire.PeerInfo) {
 	peers = e.gate.learn(peers)
 	e.Transport.Learn(peers)
 	e.key.Learn(peers)
+	e.expect(peers...)
 }
 
 // seated follows an attempt to change the record of seats, and returns its error.
@@ -134,6 +137,9 @@ func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 	)
 	if _, surveys := request.(*wire.ReleasesRequest); surveys && from.IsSealer() {
 		return e.survey(e.self)
+	}
+	if r, ok := request.(*wire.NameRequest); ok {
+		return &wire.NameReply{Addresses: dial.LastAnswer(r.Host)}, nil
 	}
 	if _, asks := request.(*wire.StatementRequest); asks && e.keeper.Load() != nil {
 		return e.keeper.Load().service.Answer(from, request)

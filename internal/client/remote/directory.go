@@ -35,6 +35,7 @@ type Directory struct {
 	timeout  time.Duration
 	registry string // as queries name it
 	reach    dial.Reach
+	scout    *dial.Scout
 	mu       sync.Mutex
 	nodes    map[string]*Node
 	sites    map[string]*site
@@ -46,7 +47,9 @@ type Directory struct {
 // NewDirectory returns a directory whose nodes' requests end with lifetime, or after timeout.
 // Each request names the registry by its fingerprint, so a node of another one says so.
 func NewDirectory(lifetime context.Context, timeout time.Duration, fingerprint string) *Directory {
-	return &Directory{lifetime: lifetime, timeout: timeout, registry: fingerprint[:min(len(fingerprint), httpwire.RegistryDigits)]}
+	return &Directory{
+		lifetime: lifetime, timeout: timeout, registry: fingerprint[:min(len(fingerprint), httpwire.RegistryDigits)], scout: new(dial.Scout),
+	}
 }
 
 // Reach returns the rule for the addresses that other nodes name.
@@ -99,6 +102,7 @@ func (d *Directory) Node(address string) (*Node, error) {
 		return d.reach.Check(ctx, ip)
 	}
 	d.nodes[address] = n
+	d.scout.Expect(d.lifetime, n.hostname)
 	return n, nil
 }
 

@@ -2,18 +2,20 @@
 //
 // The Timeout of a net.Dialer covers a name's lookup and all of its addresses. One that is short enough to give up
 // a dead machine soon ends before the resolver has turned to its second server, or the dialer to the second address.
+//
+// While a name's lookups fail or hang, its last answer stands in, so an outage of DNS stops nothing unless addresses
+// change. Like the lookups themselves, those answers are shared by the whole process.
 package dial
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -22,8 +24,7 @@ const (
 	// addressGap is how long an address may be silent before the next is tried beside it.
 	addressGap = 200 * time.Millisecond
 	// maxAttempts bounds the sockets that one dial holds.
-	maxAttempts  = 3
-	maxAnswerAge = 5 * time.Second
+	maxAttempts = 3
 )
 
 // A Dialer is a net.Dialer whose Timeout bounds each handshake by itself.
@@ -46,19 +47,40 @@ func Through(ctx context.Context, resolver *net.Resolver, connect Connector, net
 		return connect(ctx, network, address)
 	}
 	l := lookUp(resolver, host)
+	var oldFailure error
+	if old := l.standIn(ctx); len(old) > 0 {
+		conn, err := connect.race(ctx, network, old, port)
+		if err == nil {
+			book.watch(l, conn)
+			return conn, nil
+		}
+		book.askAbout(host)
+		// The next lookup may hang for long, and the server may be back before it ends.
+		if oldFailure = err; l.lastErr != nil && !l.answered() {
+			return nil, unresolved(network, l.lastErr, oldFailure)
+		}
+	}
 	select {
 	case <-l.done:
 	case <-ctx.Done():
 		return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
 	}
-	if len(l.ips) == 0 {
-		return nil, &net.OpError{Op: "dial", Net: network, Err: cmp.Or[error](l.err, &net.AddrError{Err: "no address", Addr: host})}
+	if l.err != nil {
+		return nil, unresolved(network, l.err, oldFailure)
 	}
 	conn, err := connect.race(ctx, network, l.ips, port)
 	if err != nil {
 		lookups.CompareAndDelete(host, l) // The name may have moved.
 	}
 	return conn, err
+}
+
+// unresolved only quotes the failure of the old addresses, if any, since that leaves a doubt where the server is.
+func unresolved(network string, err, oldFailure error) error {
+	if oldFailure != nil {
+		err = fmt.Errorf("%w, and its last address fails too: %s", err, oldFailure.Error())
+	}
+	return &net.OpError{Op: "dial", Net: network, Err: err}
 }
 
 // DialTLS is DialContext and then a handshake of TLS. The server's name is the host's, unless config has one.
@@ -137,46 +159,4 @@ func (connect Connector) try(ctx context.Context, network, address string, attem
 			conn.Close()
 		}
 	}
-}
-
-type lookup struct {
-	done chan struct{}
-	ips  []string
-	err  error
-}
-
-// lookups has, by name, each *lookup that runs or has just ended.
-var lookups sync.Map
-
-// lookUp joins or starts a lookup. It outlasts its dial, and its answer stands for as long again as it took,
-// so a caller who has less time than lookups take gets through on a prompt retry.
-// No older answer is used: another server may have the address by now, and the caller would keep that connection.
-func lookUp(resolver *net.Resolver, host string) *lookup {
-	l := &lookup{done: make(chan struct{})}
-	if other, ok := lookups.LoadOrStore(host, l); ok {
-		return other.(*lookup)
-	}
-	go func() {
-		defer close(l.done)
-		forget := func() { lookups.CompareAndDelete(host, l) }
-		began := time.Now()
-		ips, err := cmp.Or(resolver, net.DefaultResolver).LookupIPAddr(context.Background(), host)
-		if l.ips, l.err = inOrder(ips), err; err != nil {
-			forget()
-			return
-		}
-		time.AfterFunc(min(time.Since(began), maxAnswerAge), forget)
-	}()
-	return l
-}
-
-// inOrder gives the second place to the other family, since all of IPv6 or IPv4 may be silent.
-func inOrder(ips []net.IPAddr) (addresses []string) {
-	for _, ip := range ips {
-		addresses = append(addresses, ip.String())
-	}
-	if i := slices.IndexFunc(ips, func(ip net.IPAddr) bool { return len(ip.IP.To4()) != len(ips[0].IP.To4()) }); i > 1 {
-		addresses[1], addresses[i] = addresses[i], addresses[1]
-	}
-	return addresses
 }

@@ -167,7 +167,7 @@ func (r *Reach) lookUpNames() <-chan struct{} {
 	}
 	ended, find := make(chan struct{}), r.LookUp
 	if r.lookedUp, r.lookUpDue = ended, time.Now().Add(relookGap); find == nil {
-		find = lookUpAddresses
+		find = addressesToDial
 	}
 	go func() {
 		defer close(ended)
@@ -191,15 +191,32 @@ func addressesOf(ctx context.Context, host string, find func(context.Context, st
 	return find(ctx, host)
 }
 
-// lookUpAddresses returns none if the lookup fails.
-func lookUpAddresses(ctx context.Context, host string) (ips []netip.Addr) {
-	l := lookUp(nil, host)
+// lookUpAddresses returns the last answer if the lookup fails, which may be none.
+func lookUpAddresses(ctx context.Context, host string) []netip.Addr {
 	select {
-	case <-l.done:
+	case <-lookUp(nil, host).done:
+		return parse(LastAnswer(host))
 	case <-ctx.Done():
 		return nil
 	}
-	for _, text := range l.ips {
+}
+
+// addressesToDial is lookUpAddresses, but like a dial it takes the last answer once the lookup is overdue.
+func addressesToDial(ctx context.Context, host string) []netip.Addr {
+	l := lookUp(nil, host)
+	if old := l.standIn(ctx); len(old) > 0 {
+		return parse(old)
+	}
+	select {
+	case <-l.done:
+		return parse(l.ips)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func parse(addresses []string) (ips []netip.Addr) {
+	for _, text := range addresses {
 		if ip, err := netip.ParseAddr(text); err == nil {
 			ips = append(ips, ip)
 		}

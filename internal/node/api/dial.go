@@ -65,15 +65,15 @@ func (d *limitedDialer) connect(ctx context.Context, network, address string) (n
 		d.files.Release(1)
 		return nil, err
 	}
-	return &countedConn{conn, sync.OnceFunc(func() { d.files.Release(1) })}, nil
+	return &countedConn{conn.(*net.TCPConn), sync.OnceFunc(func() { d.files.Release(1) })}, nil
 }
 
 type countedConn struct {
-	net.Conn
+	*net.TCPConn
 	release func()
 }
 
 func (c *countedConn) Close() error {
 	defer c.release()
-	return c.Conn.Close()
+	return c.TCPConn.Close()
 }

@@ -69,8 +69,11 @@ type pod struct {
 	stop     func()
 }
 
-func newKube(t *testing.T) *kube {
-	if out, err := bash(t, "unshare --net --mount nft list ruleset", "helm", "ip", "nsenter", "setpriv", "curl", "tar").CombinedOutput(); err != nil {
+func newKube(t *testing.T) *kube { return newNetworks(t, "helm", "setpriv", "tar") }
+
+// newNetworks is newKube for a test that has no use for the chart, and needs the given programs.
+func newNetworks(t *testing.T, programs ...string) *kube {
+	if out, err := bash(t, "unshare --net --mount nft list ruleset", append(programs, "ip", "nsenter", "curl")...).CombinedOutput(); err != nil {
 		Lacks(t, "root, and nftables", string(out))
 	}
 	k := &kube{t: t, dir: t.TempDir(), pods: map[string]*pod{}}
