@@ -54,6 +54,7 @@ func devCommand(a *app) *cobra.Command {
 	flags.IntVar(&options.Archives, "archives", 0, "archive processes, which keep past epochs provable; a reopened cluster can get more")
 	flags.IntVar(&options.Port, "port", registry.DefaultPort, "the first port; a node takes 3 and a sealer 2, and 0 finds free ones")
 	flags.IntVar(&options.ProfilePort, "pprof-port", 0, profilePortsUsage)
+	addPeersFlag(flags, &options.Lost, "lost", lostUsage)
 	return cmd
 }
 
@@ -99,6 +100,7 @@ func (a *app) runDev(cmd *cobra.Command, options devcluster.Options) error {
 	options.Exited = func(p *devcluster.Process, err error) {
 		a.warn("%s ended (%v); its log is %s", p.Name, cmp.Or(err, errors.New("exit status 0")), p.Log)
 	}
+	options.Stalled = func(p *devcluster.Process, err error) { a.warn("%s is not ready: %v", p.Name, err) }
 	cluster, err := a.startCluster(cmd.Context(), options)
 	if cmd.Context().Err() != nil && err != nil {
 		return nil

@@ -69,6 +69,10 @@ type Options struct {
 	Partitions bool
 	// Exited, unless nil, is told when a process ends before Close.
 	Exited func(p *Process, err error)
+	// Lost is the operator's word to the sealers, as serve takes it.
+	Lost []wire.Peer
+	// Stalled, unless nil, is told now and then what a sealer waits for, while the cluster does not become ready.
+	Stalled func(p *Process, err error)
 }
 
 // A Cluster is a registry's processes. It restarts none by itself.
@@ -82,6 +86,7 @@ type Cluster struct {
 	ctx         context.Context // ends at Close, which stops every child
 	stop        context.CancelFunc
 	exited      func(*Process, error)
+	stalled     func(*Process, error)
 	lock        io.Closer
 	profilePort int
 	mu          sync.Mutex // guards each Process's PID and ended, changes to Nodes, and processes.json
@@ -102,7 +107,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err := os.MkdirAll(filepath.Join(dir, logsDir), 0o700); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: dir, exited: o.Exited, profilePort: o.ProfilePort}
+	c := &Cluster{Dir: dir, exited: o.Exited, stalled: o.Stalled, profilePort: o.ProfilePort}
 	if c.lock, err = lockfile.Lock(dir); err != nil {
 		return nil, fmt.Errorf("a cluster is already running here: %w", err)
 	}
@@ -226,6 +231,9 @@ func (c *Cluster) load(o Options) (err error) {
 		f := folders[i]
 		if c.Network != nil {
 			command = append(command, "--peer-proxy", c.Network.Addr())
+		}
+		if len(o.Lost) > 0 && f.Self.ID.IsSealer() {
+			command = append(command, "--lost="+wire.Names(o.Lost))
 		}
 		if p := newProcess(c, f, command); f.Self.ID.IsSealer() {
 			c.Sealers = append(c.Sealers, p)

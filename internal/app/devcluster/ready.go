@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -16,7 +18,7 @@ const pollInterval = 50 * time.Millisecond
 // WaitReady returns once every process is ready and every shard has a primary
 // and all its replicas. It fails if a process has ended.
 func (c *Cluster) WaitReady(ctx context.Context) error {
-	for pending := c.Processes(); ; {
+	for pending, told := c.Processes(), time.Now(); ; {
 		for _, p := range c.Processes() {
 			if !p.Running() {
 				return fmt.Errorf("%s has ended; %s says:\n%s", p.Name, p.Log, p.LogTail())
@@ -33,8 +35,23 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 				return nil
 			}
 		}
+		if c.stalled != nil && time.Since(told) > stallInterval {
+			told = time.Now()
+			c.tellStalls(ctx)
+		}
 		if !wait.For(ctx, pollInterval) {
 			return fmt.Errorf("%w while waiting for the cluster: %w", ctx.Err(), err)
+		}
+	}
+}
+
+// stallInterval is how often a start that does not end says what the sealers wait for.
+const stallInterval = 10 * time.Second
+
+func (c *Cluster) tellStalls(ctx context.Context) {
+	for _, p := range c.Sealers {
+		if err := p.Ready(ctx); err != nil && strings.Contains(err.Error(), wire.SealingWaits) {
+			c.stalled(p, err)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,4 +65,22 @@ func TestAFirstStartLongAfterInitWaitsForTheOperator(t *testing.T) {
 	}
 	awaitMachines(t, s.folders...)
 	wantFailure(t, exitRefused, "has had a root", "first-start", s.folders[2])
+}
+
+func TestDevSaysThatItWaitsBesideAnEmptiedNodeAndTakesTheWord(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	dev, processes := startDev(t, dir, "--port=0", "--shards=4", "--slots=16", "--nodes=3", "--epoch-interval="+EpochInterval.String())
+	stop := func() {
+		Check(t, dev.Process.Signal(syscall.SIGTERM))
+		Check(t, dev.Wait())
+	}
+	stop()
+	Check(t, os.RemoveAll(processes[0].DataDir))
+	dev, output := background(t, "sh", "-c", `exec "$0" dev --dir "$1" 2>&1`, Binary(t), dir)
+	if line, err := output.ReadString('\n'); !strings.Contains(line, "the marks of node-1 are gone") {
+		t.Fatalf("dev printed %q, %v", line, err)
+	}
+	stop()
+	startDev(t, dir, "--lost=node-1")
 }
