@@ -3,6 +3,7 @@ package registry
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,6 +36,10 @@ func ExpectedOn(dir string) (processes, copies []*Process, _ error) {
 		return nil, nil, err
 	} else if len(all) == 0 {
 		return nil, nil, fmt.Errorf("%s holds no node or sealer; init writes a folder for each machine under %s/", dir, machinesDir)
+	}
+	// No wait mends a machine whose folders are all a later release's.
+	if !slices.ContainsFunc(all, func(p *Process) bool { return !errors.Is(p.Absent, errLaterFormat) }) {
+		return nil, nil, all[0].Absent
 	}
 	for _, p := range all {
 		_, unnamed := wire.ParsePeer(filepath.Base(p.Dir))

@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -59,11 +60,13 @@ type Process struct {
 	Absent error `json:"-"`
 }
 
+var errLaterFormat = errors.New("use the release that the registry runs")
+
 // ReadProcess reads the folder of a node or a sealer.
 func ReadProcess(dir string) (*Process, error) {
 	p := &Process{Dir: dir}
 	if err := readJSON(p.Path(processFile), p, &p.Version, int(release.Newest)); p.Version > int(release.Newest) {
-		return nil, fmt.Errorf("%s has format version %d, and this is release %v: use the release that the registry runs", dir, p.Version, release.This())
+		return nil, fmt.Errorf("%s has format version %d, and this is release %v: %w", dir, p.Version, release.This(), errLaterFormat)
 	} else if err != nil {
 		return nil, fmt.Errorf("%s is not the folder of a node or sealer: %w", dir, err)
 	}
