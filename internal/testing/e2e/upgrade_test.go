@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/registry"
 )
@@ -162,7 +164,13 @@ func TestAnUpgradeGoesOnWithoutADeadMachineOnceItsSealerIsNamed(t *testing.T) {
 	if line, err := stdout.ReadString('\n'); !strings.HasPrefix(line, "ready") {
 		t.Fatalf("dev printed %q, %v", line, err)
 	}
-	records := seal(t, Open(t, config), 0, 20)
+	var records []client.Write
+	table := "key_hex,value_hex\n"
+	for n := range 20 {
+		records = append(records, record(n))
+		table += fmt.Sprintf("%x,%x\n", records[n].Key, records[n].Value)
+	}
+	RunProgram(t, old, table, "--config", config, "import", "-").want(t, 0, "20 records sealed")
 	Check(t, dev.Process.Signal(os.Interrupt))
 	Check(t, dev.Wait())
 
