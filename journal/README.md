@@ -3,10 +3,15 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
+## Bugs: open (20)
+
+### Security
+
+- [An archive from an old backup can get its lease from former keepers](bugs/former-keepers-give-a-lease.md)
 
 ### Broken promise
 
+- [A dishonest primary that can feign an excuse can let through only the transactions that are appealed](bugs/accomplice-excuses-a-censor.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
@@ -21,7 +26,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
-- [A dishonest primary can let through only the transactions that are appealed](bugs/primary-offers-only-appeals.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
@@ -58,7 +62,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (662)
+## Bugs: fixed (669)
 
 ### Lost data
 
@@ -91,6 +95,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`remove --force` took a drained node that had the only copy of a shard's latest records](bugs/force-removes-last-copy.md)
 - [A former holder said that it lacked a pin which it had yet to replay or could not read, and was released with the last copy](bugs/former-holder-denies-a-pin-it-may-have.md)
 - [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
+- [The hold ended just after an early release had given the room](bugs/hold-ends-after-an-early-release.md)
 - [The hold ended for a shard that could not be released](bugs/hold-ends-for-a-shard-that-stays.md)
 - [Members whose stores were behind could make an archive give up a shard](bugs/holders-deny-a-cut-that-is-coming.md)
 - [`import` applied the deletes of `watch --keys-only`, and none of its puts](bugs/import-applies-deletes-without-puts.md)
@@ -215,9 +220,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
 - [After `restore --fill-from`, a key and its history disagreed](bugs/filled-restore-splits-a-history.md)
 - [After every disk was lost, the manual's repair signed a second log under the same key](bugs/first-folders-restart-the-log.md)
+- [The right to a first start could outlast its day, and stayed in the folders that a chart's operator kept](bugs/first-start-outlasts-its-day.md)
 - [`--epoch 0_10` was read as 8, and some flags took the last of two values](bugs/flags-misread-padding-and-repeats.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
+- [A frozen sealer that woke after most disks were lost signed epochs again](bugs/frozen-sealer-signs-again.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
 - [A node with an older copy of a lost shard refused the right part, and logged that it was not the sealed shard](bugs/good-part-called-stale.md)
 - [The guide's registry left `latest` at an old version](bugs/guide-yank-misses-a-publish.md)
@@ -229,6 +236,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ctrl-C left the copy of `watch --state | import` wrong for good](bugs/interrupted-feed-loses-changes.md)
 - [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
 - [A killed `import` behind `watch --state` left the copy wrong for good](bugs/killed-import-leaves-a-copy-wrong.md)
+- [A name that was left after `--lost` ended the wait beside another, emptied node](bugs/leftover-name-gives-the-word.md)
 - [A liar that was a config's only seed or front could make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [`export` mended an old export, and reported it as a new backup](bugs/mended-export-passes-for-new.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
@@ -295,6 +303,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
+- [`retain` succeeded beside an archive that had not been upgraded](bugs/retain-passes-over-an-old-archive.md)
 - [One retired sealer can give false seats to a process that returns from a folder of format 4](bugs/retired-sealer-captures-first-folder.md)
 - [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
@@ -598,6 +607,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A power cut soon after a machine's first start empties its keys, and the manual's steps do not bring it back](bugs/power-cut-empties-first-folder.md)
 - [After a power cut, nodes on sound disks reported damage](bugs/power-cut-reports-false-damage.md)
 - [After a power cut, a watch's file could fail every import](bugs/power-cut-spoils-a-watchs-file.md)
+- [A dishonest primary could let through only the transactions that are appealed](bugs/primary-offers-only-appeals.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
@@ -667,6 +677,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
+- [An archive refused reads while its disk's writes hung](bugs/slow-writes-end-the-lease.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
 - [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
@@ -781,7 +792,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [What a dense write still costs, and large values](dense-memory.md)
 - [Dense nodes on real machines](dense.md)
 - [Who may go, and the window's copies](departures.md)
+- [Dividing the node into parts](dividing-the-node.md)
 - [Dividing the sealer into parts](dividing-the-sealer.md)
+- [Dividing the store, and using the field's words](dividing-the-store.md)
 - [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)
@@ -828,6 +841,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Seeing trouble](observability.md)
 - [Running only one format](one-format.md)
 - [A hot shard's mirrors come in one wave](one-wave.md)
+- [One way in for a proof](one-way-in-for-a-proof.md)
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
 - [Verifying from Python and C](other-languages.md)
 - [Fitting what kernels, balancers and other tools expect](outside-habits.md)
@@ -898,5 +912,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A client that writes to thousands of nodes](wide-clients.md)
 - [Making a refusal true](withdrawals.md)
 - [Which key a witness trusts](witness-keys.md)
+- [Work that grows with the nodes](work-that-grows-with-the-nodes.md)
 - [The CPU of a write](write-cost.md)
 - [One stream to each node, and credit](write-stream.md)

@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a model that ran new seeds of the simulation
-Test: `TestAnAnnexIsWrittenAnewAfterItGaveTrouble`
+Test: `TestAnOverflowIsWrittenAnewAfterItGaveTrouble`
 
 **How it showed.** With seed 3100042 of `TestNodesOutliveSectorsThatStayBad` on b0a3b634, two annexes of a member failed half of their reads. Twenty minutes later it still refused two pins at times. Later commits passed that seed by chance.
 

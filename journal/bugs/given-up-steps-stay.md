@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: an independent tester of the store
-Test: `TestUnreadStepsGoWithTheirFolder`. [The audit](../audit-of-the-tests.md) says what became of those named below.
+Test: `TestUnreadEditsGoWithTheirFolder`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** A node logged "those files go", and the file was still there, for the next start to fail on again.
 

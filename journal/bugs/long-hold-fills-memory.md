@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestTheHoldEndsBeforeItsStepsFillANodesMemory`, `TestStepsTakeNoMoreMemoryThanIsCounted`
+Test: `TestTheHoldEndsBeforeItsStepsFillANodesMemory`, `TestEditsTakeNoMoreMemoryThanIsCounted`
 
 **How it showed.** Nodes of 128 MiB had 1,024 written shards each. After 46 minutes of a hold one had 177 MiB, and 298 MiB after a restart.
 

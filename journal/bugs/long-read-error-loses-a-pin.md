@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: reading the code
-Test: `TestAPinOutlastsReadsThatFailForLong`, `TestAPinIsCopiedAroundBadSectors`, `TestAFoldThatWaitsForAReadBoundsThePendingRows`, `TestUnreadHistoryGoesOnlyOnceItIsReadOrSetAside`. [The audit](../audit-of-the-tests.md) says what became of those named below.
+Test: `TestAPinOutlastsReadsThatFailForLong`, `TestAPinIsCopiedAroundBadSectors`, `TestACompactionThatWaitsForAReadBoundsThePendingRows`, `TestUnreadHistoryGoesOnlyOnceItIsReadOrSetAside`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** In the simulator, with reads of one node's tables that failed from its start or from later on, and peers that did not supply the pin. When the reads came back, the node could no longer prove it.
 
@@ -15,7 +15,7 @@ latest first, once the window has passed the start: a copy must know the next ve
 **Wrong guess.** That a node which waits for a pin can simply take no batches until it has it. It then makes no repair either, and the pin's copy may need one first. So it refuses batches for
 that reason only while all its shards serve.
 
-**Test.** `TestAPinOutlastsReadsThatFailForLong`, `TestAPinIsCopiedAroundBadSectors`, `TestAFoldThatWaitsForThePastBoundsThePendingRows`, and `TestUnreadHistoryGoesOnlyOnceItIsReplacedOrNotNeeded`,
+**Test.** `TestAPinOutlastsReadsThatFailForLong`, `TestAPinIsCopiedAroundBadSectors`, `TestACompactionThatWaitsForThePastBoundsThePendingRows`, and `TestUnreadHistoryGoesOnlyOnceItIsReplacedOrNotNeeded`,
 which replaces a test that required the loss.
 
 **Cost.** A bad sector holds folds up for a window, where it did for 4 minutes, and until `unpin` if no peer has a pin that needs it. If its pending rows outgrow their memory meanwhile, the node takes no batches.

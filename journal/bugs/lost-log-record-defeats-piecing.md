@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: the authors (models), from a lead that came of reading the code
-Test: `TestAPageIsPiecedTogetherAfterTheLogOfRowsHasLostARecord`, `TestAStoreThatMayHaveLostRowsFoldsNoDeletionAway`, `TestLostRowsAreToldFromThoseWhoseDeletionsWereFolded`
+Test: `TestAPageIsPiecedTogetherAfterTheLogOfRowsHasLostARecord`, `TestAStoreThatMayHaveLostRowsCompactsNoDeletionAway`, `TestLostRowsAreToldFromThoseWhoseDeletionsWereCompacted`
 
 **How it showed.** In tests of the mend, one member lost a record of its log of rows. The other had those rows, but had missed later deletes in the page. The page was never made.
 

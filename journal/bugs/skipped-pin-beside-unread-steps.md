@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: reading the code
-Test: `TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed`, `TestAPastVersionBesideAnUnreadAnnexStaysWhole`, `TestAPinThatIsCopiedAfterRowsWereGivenUpStaysWhole`. [The audit](../audit-of-the-tests.md) says what became of those named below.
+Test: `TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed`, `TestAPastVersionBesideAnUnreadOverflowStaysWhole`, `TestAPinThatIsCopiedAfterRowsWereGivenUpStaysWhole`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 This is what was left of [an earlier bug](unread-rows-beyond-the-last-step.md). `status`, `ready` and `remove` relied on that copy, so the others could be given up for it.
 

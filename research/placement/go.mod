@@ -9,6 +9,7 @@ require (
 	github.com/consensys/gnark-crypto v0.22.0 // indirect
 	golang.org/x/mod v0.44.0 // indirect
 	golang.org/x/sys v0.51.0 // indirect
+	golang.org/x/text v0.45.0 // indirect
 )
 
 replace github.com/shardroot/shardroot => ../..
