@@ -62,7 +62,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (669)
+## Bugs: fixed (670)
 
 ### Lost data
 
@@ -337,6 +337,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A C worker that followed the manual hung after a fork](bugs/c-worker-hangs-after-a-fork.md)
 - [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
+- [`dev` waited for ever, in silence, beside an emptied node](bugs/dev-waits-in-silence.md)
 - [Nodes that were drained during an upgrade became keepers again, and switching them off stopped the roots](bugs/drain-during-an-upgrade-stops-roots.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
 - [A drain never ends while a sealer of the earlier release leads](bugs/drain-waits-under-an-earlier-leader.md)
