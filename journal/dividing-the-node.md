@@ -41,7 +41,7 @@ The review named five parts, with recovery taking the rest. Sorting the fields b
 - **`txn` and `schedule` call each other in both directions.** The schedule asks whether parts are due, and parts move the round. So `txn` sits below, and sees the rounds through an interface. Those sixteen methods are the widest seam, and a fixed schedule should delete most of them.
 - **The review's `pipeline` had 60 methods and 23 calls out.** Feeds, aids, terms and splits each had their own state, and became parts. The three stages that are left know nothing of peers.
 - **Little belonged in `recovery`.** It took only the answering of other nodes' repairs. What was named for it deletes things (`upkeep`), watches the disk (`diskfault`) or talks to peers (`hearsay`).
-- **`pace.Allowance` is still shared.** Six parts read or write its exported counts. It is the present account of batches, and is left for the redesign of memory.
+- **`pace.Allowance` is still shared.** Seven parts use it. It is the present account of batches, and is left for the redesign of memory.
 
 ## Where a part keeps its state of a shard
 
@@ -75,10 +75,17 @@ Three nodes and five sealers on six cores, with 30,000 writes a second offered a
 
 | Moves | Before | After | Medians |
 |---|---|---|---|
-| The base, `intake`, the log and the commits | 6,412, 6,458, 6,601, 6,595, 6,313, 6,512, 3,597, 6,175 | 6,156, 6,135, 6,071, 6,572, 6,082, 6,151, 6,259, 5,757 | 6,435 and 6,143 |
+| The base, `intake`, the log and the commits | 6,412, 6,458, 6,601, 6,595, 6,313, 6,512, 3,597, 6,175, 5,479, 6,432, 6,744 | 6,156, 6,135, 6,071, 6,572, 6,082, 6,151, 6,259, 5,757, 6,499, 6,680, 6,791 | 6,432 and 6,156 |
 | All the others | 5,668, 5,964, 6,214, 6,154 | 6,164, 5,384, 6,168, 6,243 | 6,059 and 6,166 |
 
 The machine's host was busy during the runs of 3,597, 5,757 and 5,384. No answer was wrong.
 
-**The first three moves measured 4.5% dearer, and the cause has not been found.** Run side by side at 5,000 writes a second, the two programs took 24.1 and 24.3 s of CPU.
-In 30 s their nodes made 2.22 and 2.16 million allocations, and the code of `node` with its new parts had 1.9% and 1.7% of the profile. So the added lookups are too small to explain it. The curve's kernels have the same alignment in both.
+**These runs do not settle a difference of a few percent.** The first three moves were dearer in seven of the first eight pairs, which looked like a real loss of 4%. They were cheaper in all of the last three pairs.
+Those three were profiled, for 16 s each:
+
+| | Before | After |
+|---|---|---|
+| Allocations on the nodes, in millions | 5.49, 5.32, 5.35 | 5.34, 5.41, 5.27 |
+| The code of `node` and its new parts, as a share of the nodes' CPU | 0.8%, 0.6%, 0.7% | 1.1%, 0.8%, 0.8% |
+
+So the cost that can be traced to those moves is about 0.2% of a node's CPU, presumably for the lookups of private state. Three quarters of the profile is cryptography, whose own time varied by 14% between runs of one program.
