@@ -115,7 +115,7 @@ func TestResendOfKeepsTheIDAndStaysRefused(t *testing.T) {
 	w := client.Write{Key: []byte("k"), Value: []byte("v")}
 	for i, want := range []client.Outcome{client.Refused, client.Refused, client.Sealed} {
 		got := must(f.client(client.Options{WritePatience: -1}).Write(t.Context(), w))[0]
-		if got.Outcome != want || i > 0 && got.ID.Nonce != w.ResendOf.Nonce {
+		if got.Outcome != want || i > 0 && (got.ID.Epoch != w.ResendOf.Epoch || got.ID.Nonce != w.ResendOf.Nonce) {
 			t.Fatalf("got %+v, want %v under the id %v", got, want, w.ResendOf)
 		}
 		w.ResendOf = got.ID

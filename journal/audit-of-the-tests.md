@@ -200,3 +200,21 @@ A tester (a model) who wrote none of these changes compared each with its old fo
 | The chart's tests | Stricter: they add a sidecar and seven cases of seats |
 | The search's test, the two of guesses, and the tile's | Rightly changed with the search's removal. The refusals must now name the former holder, and a node that lags must serve more tiles |
 | The importer's old line ends, and `TestT10SlowDisksStarveNoTransactions` | The first now imports the exact record. The second has the same load and limits |
+
+## Tests that changed with proven outcomes
+
+Another than their authors compared these with 3a833e14.
+
+| Test | How it changed | Verdict |
+|---|---|---|
+| The history checker | A replay of a failed transaction could be plainly `refused` | **Too wide, and tightened.** That is right only while a shard shows nothing, but for transactions with rivals nothing judged it. It now counts as a failure of service |
+| `TestResendOfKeepsTheIDAndStaysRefused` | It compared only the nonce | Restored: the epoch too |
+| `TestARetryNamesTheFirstEpochInWhichAConditionFailed` | It became rows of `writes.json`, without "a retry names no later failure" | That row is restored |
+| TypeScript's four tests of disputed objections | They lost their transaction | Restored. Their second put went with the disputes |
+| Both clients' tables of outcomes, and the tests of false acknowledgements, appeals, `RetryOf` and rights | `unknown` became a proven `refused` or `sealed`, and an objection is no longer final | Right by the design. The cases without proofs still require `unknown` |
+| `TestARefusalSpendsNoID`, and the 429 without a proof | `refused` became `unknown` | Right, and stricter: a node's word proves nothing |
+| The importer's tests of ids and expiry, and Go's two of disputes | A refused line gets a new id at once; some were deleted | Right. A refusal is proven, and a line in doubt must still keep its id |
+| `TestACopyPassesNoChangeThatWasRefused` | It requires a wait for the furthest deadline, and no longer for an id's life | Right |
+| Four tests with less patience, in both clients | An objection is now retried | Left. They assert the same results |
+| `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed` | It was expected to fail, and now runs on real nodes | Stricter |
+| `TestR7FalseIDsAreNotTaken`, and two tests of ids that moved | New types | As strict |

@@ -96,13 +96,14 @@ test("no latest read is older than the publisher's acknowledged write", async (t
 });
 
 for (const reason of ["forbidden", "bad_input"]) {
-  for (const upheld of [true, false]) {
-    test(`${reason} is tried until its deadline, and stands only if backups uphold it: ${upheld}`, async (t) => {
+  for (const [upheld, call] of [[true, "put"], [false, "put"], [true, "commit"], [false, "commit"]]) {
+    test(`${reason} is tried until its deadline, and stands only if backups uphold it: ${upheld}, for ${call}`, async (t) => {
       const [log, objection, deadlines] = [new TestLog().seal(2), { outcome: "refused", reason }, new Set()];
       const primary = await servePrimary(t, ({ deadline }) => deadlines.add(deadline) && log.passBeats(1) && objection);
       const backup = await servePrimary(t, () => (upheld ? objection : seal(log)));
       const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [primary, backup])]), { patienceMs: 3_600_000 });
-      assert.deepEqual([ended(await publisher.put("a", "")), deadlines.size], [upheld ? ended(objection) : ["sealed", undefined], 1]);
+      const result = await (call === "put" ? publisher.put("a", "") : publisher.commit({ writes: [{ key: "a", value: "" }] }));
+      assert.deepEqual([ended(result), deadlines.size], [upheld ? ended(objection) : ["sealed", undefined], 1]);
     });
   }
 }

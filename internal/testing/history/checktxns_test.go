@@ -11,6 +11,17 @@ import (
 	"github.com/shardroot/shardroot/internal/testing/e2e"
 )
 
+func TestAReplayThatForgetsAFailedConditionIsAFailureOfService(t *testing.T) {
+	r := &run{checker: new(checker), writes: map[int]*write{}, keys: map[string]*story{}}
+	e2e.Check(t, r.takeTxn(&SentTxn{Writes: []Sent{{Key: Hex("m"), IfAbsent: true}}}, 0))
+	r.writes[0].txn.contended = true
+	e2e.Check(t, r.takeResult(&Result{Outcome: "refused", Reason: client.ConditionFailed, Epoch: 2}, 0))
+	e2e.Check(t, r.takeResult(&Result{Outcome: "refused", Reason: client.Conflict, GaveUp: true}, 0))
+	if len(r.service.failures) != 1 {
+		t.Errorf("got %d failures, want 1", len(r.service.failures))
+	}
+}
+
 func TestTransactionsAreWholeAndSerializable(t *testing.T) {
 	const none = 0 // a balance of nothing is no record
 	encode := func(n int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }

@@ -102,7 +102,8 @@ func (r *run) takeResult(result *Result, ms int64) error {
 	if w == nil {
 		return fmt.Errorf("a result of write %d, which was not sent", result.Op)
 	}
-	if result.GaveUp && (w.txn == nil || !w.txn.contended) {
+	// Rivals can keep a transaction from being decided, but not from repeating a failure that it has had.
+	if result.GaveUp && (w.txn == nil || !w.txn.contended || w.fate == conditionFailed) {
 		r.service.failures = append(r.service.failures, failure{span: span{w.sentMs, ms}, line: r.line, result: result})
 	}
 	fate, err := fateOf(result)
@@ -119,7 +120,7 @@ func (r *run) takeResult(result *Result, ms int64) error {
 		w.txn.failedAlso = append(w.txn.failedAlso, result.Epoch)
 		return nil
 	case w.txn != nil && w.fate == conditionFailed && fate == refused:
-		return nil // A retry names no epoch while one of its shards shows nothing.
+		return nil // A retry names no epoch while one of its shards shows nothing. That is judged as service, above.
 	case w.fate != fate || w.epoch != result.Epoch:
 		r.violatef(AppliedTwice, "line %d: write %d ended %v in epoch %d, and its retry %v in epoch %d", r.line, w.op, w.fate, w.epoch, fate, result.Epoch)
 		return nil
