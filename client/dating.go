@@ -98,10 +98,13 @@ func (c *Client) AwaitEarlierWrites(ctx context.Context) error {
 		return err
 	}
 	const pollGap = 100 * time.Millisecond
-	for horizon := uint64(0); ; {
+	for horizon, leaps := uint64(0), uint64(0); ; {
 		date, err := c.readyToWrite(ctx)
 		if err != nil && !asking.MayPass(err) {
 			return err
+		}
+		if date.Leaps > leaps {
+			horizon, leaps = 0, date.Leaps
 		}
 		if horizon == 0 && date.Fresh {
 			horizon = date.Horizon()

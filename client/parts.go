@@ -35,6 +35,7 @@ type transaction struct {
 	// stalled is one more than the index of an operation whose last attempt was hopeless, or zero. The other parts then keep the deadline too.
 	stalled    int
 	unfinished int // parts
+	heard      int // parts whose first attempt has ended
 	attempts   int // the most of any part
 	// over is set once a part has finished. The others are then not sent again: either the outcome is
 	// known, or they would wait in vain for that one. Only an appeal moves the deadline from then on.
@@ -205,6 +206,9 @@ func (p *pending) recordPart() (revived bool) {
 	t, v := p.part.of, &p.last
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if p.attempts == 1 {
+		t.heard++
+	}
 	if v.reason.isHopeless() {
 		t.stalled = int(p.part.Before) + 1
 	} else if first := int(p.part.Before); first < t.stalled && t.stalled <= first+len(p.part.Own()) {
@@ -229,7 +233,8 @@ func (t *transaction) lastMove(at time.Duration) time.Duration {
 }
 
 // leave is pending.leave for a part. The first to leave may renew the id.
-func (p *part) leave(date outcomes.Date, slow bool) uint64 {
+// A conflict may come of a shard whose silence has not been noticed yet, and then earns no later deadline.
+func (p *part) leave(date outcomes.Date, slow, conflicted bool) uint64 {
 	t := p.of
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -237,7 +242,7 @@ func (p *part) leave(date outcomes.Date, slow bool) uint64 {
 		id.Epoch = date.Epoch
 		t.name(id)
 	}
-	p.ID, t.left, p.kept = t.id, true, t.stalled != 0 || t.over
+	p.ID, t.left, p.kept = t.id, true, t.stalled != 0 || t.over || conflicted && t.heard < t.unfinished
 	return t.term.leave(t.id, date, p.kept, slow && !t.over)
 }
 

@@ -132,6 +132,13 @@ func (v *verdict) claims() bool {
 	return v.outcome == Sealed || v.outcome == Superseded || v.reason == ConditionFailed
 }
 
+// showsShardDown reports whether an attempt that ended so, under that deadline, leaves no reason to wait for a failover. One takes
+// less than a span of beats, and those pass only while sealers run. A failed connection takes seconds, so it counts sooner.
+func (v *verdict) showsShardDown(deadline uint64, date outcomes.Date) bool {
+	noConnection := v.outcome == Refused && v.reason == Unreachable
+	return noConnection && date.Deadline(0) > deadline || v.reason == NoQuorum && date.Deadline(0) > deadline+date.Span()/2
+}
+
 // mayHaveMoved reports whether the last attempt failed as it does at a primary that has been replaced.
 func (p *pending) mayHaveMoved() bool {
 	return p.last.reason == Unreachable || p.last.reason == NoQuorum || p.last.reason == notPrimary
@@ -190,7 +197,7 @@ func (p *pending) record(v verdict, each time.Duration, date outcomes.Date) (ret
 		return each > 0
 	case v.reason.isObjection() && (!t.live || date.Deadline(0)+date.Span()/2 >= t.deadline):
 		giveUpAt = 0 // The backups can uphold it only while the signature is good.
-	case v.reason == NoQuorum && date.Deadline(0) > t.deadline+date.Span()/2:
+	case v.showsShardDown(t.deadline, date):
 		giveUpAt = min(giveUpAt, p.startedAt+each) // Its refusal can soon be proven, and the appeal comes first.
 	}
 	if remote.Now() < giveUpAt && (p.detours == 0 || !v.reason.isObjection()) {
@@ -201,14 +208,16 @@ func (p *pending) record(v verdict, each time.Duration, date outcomes.Date) (ret
 		p.last.reason = Unreachable // The backup sees a quorum, and no new primary yet.
 		return false
 	}
+	// A backup that is silent too has taken seconds. The appeal tries the other more briefly.
+	overdue := p.detours > 0 && date.Deadline(0) > t.deadline+date.Span()/2
 	p.detours++
-	return (v.reason == Unreachable && !p.inDoubt || v.reason == Forbidden && !t.live) && each > 0 && p.detours <= maxDetours
+	return (v.reason == Unreachable && !p.inDoubt && !overdue || v.reason == Forbidden && !t.live) && each > 0 && p.detours <= maxDetours
 }
 
 // leave readies p for a signature, and returns the deadline for that. On a slow link it gets a far one in any case.
 func (p *pending) leave(date outcomes.Date, slow bool) (deadline uint64) {
 	if p.isPart() {
-		return p.part.leave(date, slow)
+		return p.part.leave(date, slow, p.last.reason == Conflict)
 	}
 	if !p.left && p.ID.Epoch+maxIDEpochLag < date.Epoch {
 		p.ID.Epoch = date.Epoch // It has waited long, and nodes forget old ids.

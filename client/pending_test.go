@@ -99,3 +99,28 @@ func TestAnAttemptThatIsHeldKeepsACommitWithinItsTime(t *testing.T) {
 	}
 	known.Bug(t, "commit-outlasts-its-patience", shown)
 }
+
+// The other part may be at a silent node, which takes longer to notice than a conflict takes to come.
+func TestAConflictEarnsNoLaterDeadlineUntilEveryPartHasHadAnAnswer(t *testing.T) {
+	const first = 4
+	of, date := &transaction{unfinished: 2, term: term{deadline: first}}, outcomes.Date{Beat: 3}
+	sound, other := pending{part: &part{of: of}}, pending{part: &part{of: of}}
+	conflict := verdict{outcome: Refused, reason: Conflict}
+	if sound.record(conflict, time.Hour, date); sound.leave(date, false) != first {
+		t.Error("its deadline moved while the other part was unanswered")
+	}
+	other.record(conflict, time.Hour, date)
+	if sound.record(conflict, time.Hour, date); sound.leave(date, false) == first {
+		t.Error("its deadline stayed, though both shards answer")
+	}
+}
+
+func TestASilentBackupIsTheLastDetour(t *testing.T) {
+	const deadline = 4
+	for beat, want := range map[uint64]bool{deadline + 1: true, deadline + 4: false} {
+		p := &pending{term: term{deadline: deadline}, detours: 1, patience: patience{startedAt: remote.Now() - time.Hour, turnedAway: true}}
+		if got := p.record(verdict{outcome: Refused, reason: Unreachable}, time.Second, outcomes.Date{Beat: beat, JudgedFromBeat: beat - 4}); got != want {
+			t.Errorf("in beat %d, that it goes to the other backup is %v", beat, got)
+		}
+	}
+}

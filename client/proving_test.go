@@ -77,6 +77,17 @@ func TestARetryUnderAnOlderIDOutwaitsEveryEarlierCall(t *testing.T) {
 	}
 }
 
+// After a restore, the ids of the old registry name epochs and deadlines that the new one may not reach for years.
+func TestARetryUnderAnIDFromTheFarFutureEnds(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	w := client.Write{Key: []byte("k"), RetryOf: client.RequestID{Epoch: 1 << 40, Deadline: 1 << 40}}
+	if got := must(newFake(t, nil).client(client.Options{}).Write(ctx, w))[0]; got.Outcome != client.Unknown || ctx.Err() != nil {
+		t.Errorf("got %+v and %v, want unknown before the context ends", got, ctx.Err())
+	}
+}
+
 func TestAShardWithoutAQuorumGetsNoLaterDeadlineUntilItIsBack(t *testing.T) {
 	t.Parallel()
 	f := newFake(t, nil)
@@ -250,6 +261,33 @@ func TestAwaitEarlierWritesOutlastsTheFurthestDeadline(t *testing.T) {
 	defer f.mu.Unlock()
 	if f.beat-fakeLag <= verify.AppealBeats {
 		t.Errorf("it returned in beat %d", f.beat)
+	}
+}
+
+// The first statement is a minute old, as a cut-off node's can be. It seems fresh, since the client's clock is a minute behind.
+func TestAwaitEarlierWritesGoesByNoStatementThatProvesOld(t *testing.T) {
+	t.Parallel()
+	const trueBeat = 60
+	f := newFake(t, nil)
+	f.stopped = true
+	c, ended := f.client(client.Options{}), make(chan error)
+	go func() { ended <- c.AwaitEarlierWrites(t.Context()) }()
+	f.await(t.Context(), func() bool {
+		asked := 0
+		for _, n := range f.nodes {
+			asked += n.requests[httpwire.PathStatement]
+		}
+		return asked > len(f.nodes)
+	})
+	f.mu.Lock()
+	f.clock, f.stopped = func() time.Time { return time.Now().Add(time.Minute) }, false
+	f.passBeats(trueBeat)
+	f.mu.Unlock()
+	err := <-ended
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err != nil || f.beat-fakeLag <= trueBeat+verify.AppealBeats {
+		t.Errorf("it returned %v in beat %d", err, f.beat)
 	}
 }
 

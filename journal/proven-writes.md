@@ -98,5 +98,4 @@ The runs differ by more than the builds do, so all that they show is that a bulk
 | Were paused while it had connections to them | The primary | 18.0 s | 54 s |
 | The same | A backup | 32 s | 21 s |
 
-The last two rows miss the 20 s. There a node takes the request and says nothing, so the publisher cannot tell a dead shard from a slow failover or a censor, and gives it the time that those need.
-Asking a backup between attempts would probably mend the last row, and was not built.
+The last two rows missed the 20 s, until [that was fixed](bugs/refusal-waits-for-a-silent-node.md). There a node takes the request and says nothing, so the publisher could not tell a dead shard from a slow failover or a censor, and gave it the time that those need.

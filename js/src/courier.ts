@@ -174,9 +174,12 @@ export class Courier {
     const sentAt = performance.now();
     const record = (endings: Ending<Sending>[]) => {
       const [some, at] = [[] as Pending[], performance.now()];
-      for (const { item, verdict, excusedMs } of endings) {
+      for (const { item, verdict, excusedMs, down } of endings) {
+        // The proof of its refusal would otherwise be asked of that primary first.
+        const primary = down ? routes?.holdersOf(item.content.key)[0] : undefined;
+        if (primary) this.client.nodes.demote(primary.url);
         for (const p of item.pending) {
-          p.last = verdict;
+          [p.last, p.down] = [verdict, down];
           if (p.shard && claims(verdict)) p.shard.decidedAt = at;
           if (!claims(verdict)) p.patience?.excuse(Math.max(excusedMs, (p.shard?.decidedAt ?? 0) - sentAt));
           if (lookupFailed(verdict)) p.patience?.excuseLookup(at - sentAt);

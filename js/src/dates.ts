@@ -80,6 +80,11 @@ export class Moment {
     return idEpoch < this.newest.oldestId;
   }
 
+  /** Reports whether no client of this registry can have made a request id of that epoch yet. It may be from before a restore. */
+  isFarBefore(idEpoch: number): boolean {
+    return this.fresh && idEpoch > this.epoch + MOST_SPANS * this.span;
+  }
+
   /** Reports whether a request id of that epoch has used half its life. A later deadline might close only after its end. */
   isAging(idEpoch: number): boolean {
     const { epoch, oldestId } = this.newest;
@@ -154,7 +159,8 @@ export class Dates {
 
   private async seekNext(): Promise<void> {
     const { epoch, beatMs, ageMs } = this.now;
-    await sleep(Math.max(0, beatMs - LEAD_MS - ageMs), undefined, { signal: this.closed, ref: false });
+    // A call may be waiting for nothing else, so this must keep the program running.
+    await sleep(Math.max(0, beatMs - LEAD_MS - ageMs), undefined, { signal: this.closed });
     if (this.now.epoch === epoch) await this.poll(epoch + 1);
   }
 

@@ -115,7 +115,7 @@ export class Inquirer {
     const [now, began, due] = [this.dates.now, performance.now(), [] as Case[]];
     let waiting = false;
     for (const c of this.cases) {
-      if (now.forgets(c.ticket.idEpoch)) c.until = Math.min(c.until, now.beat);
+      if (now.forgets(c.ticket.idEpoch) || now.isFarBefore(c.ticket.idEpoch)) c.until = Math.min(c.until, now.beat);
       if (c.givenUp || isFinal(c.ticket.proven) || this.closed.aborted) {
         this.cases.delete(c);
         c.end(!c.once && now.closes(c.until));

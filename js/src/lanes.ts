@@ -35,6 +35,8 @@ export interface Ending<T> {
   verdict: Verdict;
   /** How long it only waited for its turn. */
   excusedMs: number;
+  /** Its node took no connection for it, and the link was not to blame. */
+  down: boolean;
 }
 
 type Listener<T> = (endings: Ending<T>[]) => void;
@@ -55,6 +57,8 @@ interface Lane {
   link: Uplink;
   /** When the node last decided a write. */
   decidedAt: number;
+  /** Its last request found the node down. That may have made the link narrow, but does not show it to be slow. */
+  down?: boolean;
   timer?: NodeJS.Timeout;
 }
 
@@ -87,17 +91,19 @@ function board(lane: Lane): [Parcel[], number] {
   return [excuse(parcels), bytes];
 }
 
-function report(ended: [Parcel, Verdict][]): void {
+function report(ended: [Parcel, Verdict][], nodeDown = false): void {
   const byListener = new Map<Parcel["hear"], Ending<Consignment>[]>();
-  for (const [{ item, excusedMs, hear }, verdict] of ended) (byListener.get(hear) ?? byListener.set(hear, []).get(hear))?.push({ item, verdict, excusedMs });
+  for (const [{ item, excusedMs, hear }, verdict] of ended) {
+    (byListener.get(hear) ?? byListener.set(hear, []).get(hear))?.push({ item, verdict, excusedMs, down: nodeDown && verdict.outcome === "refused" });
+  }
   for (const [hear, endings] of byListener) hear(endings);
 }
 
 const unsent = (detail: string | undefined): Verdict => ({ outcome: "refused", reason: "unreachable", detail });
 
 /** Ends the attempts of writes that have not left, and excuses their wait until then. */
-function handBack(parcels: Parcel[], detail: string, until?: number): void {
-  report(excuse(parcels, until).map((parcel) => [parcel, unsent(detail)]));
+function handBack(parcels: Parcel[], detail: string, until?: number, nodeDown = false): void {
+  report(excuse(parcels, until).map((parcel) => [parcel, unsent(detail)]), nodeDown);
 }
 
 /** The writes that wait for each node, or are on their way to it. */
@@ -110,6 +116,7 @@ export class Lanes<T extends Consignment> {
   private narrowAt = 0;
   /** When the first narrow request left of those that have gone unanswered since the last answer to one. */
   private silentSince = Infinity;
+  private routes: Routes | undefined;
 
   constructor(
     private readonly path: Path,
@@ -128,6 +135,7 @@ export class Lanes<T extends Consignment> {
 
   /** Hands back the writes that wait for another node than their primary. */
   follow(routes: Routes): void {
+    this.routes = routes;
     for (const lane of this.lanes.values()) {
       const moved: Parcel[] = [];
       const stays = (parcel: Parcel) => routes.primaryOf(parcel.item.content.key) === lane.url || !moved.push(parcel);
@@ -171,10 +179,10 @@ export class Lanes<T extends Consignment> {
   }
 
   /** Signs and encodes the writes of a request that leaves now. */
-  private seal(items: Consignment[], { narrowBytes, uploadMs }: Passage): Uint8Array[] {
+  private seal(items: Consignment[], { narrowBytes, uploadMs }: Passage, { down }: Lane): Uint8Array[] {
     const { signer, dates: { now } } = this.port;
     for (const { ticket, keeps } of items) {
-      if (narrowBytes > 0) ticket.extend(now, SLOW_LINK_SPANS + Math.floor(uploadMs / SPAN_MS));
+      if (narrowBytes > 0 && !down) ticket.extend(now, SLOW_LINK_SPANS + Math.floor(uploadMs / SPAN_MS));
       else if (!keeps) ticket.extend(now, 1);
     }
     return signer.encode(signAll(signer, items, now));
@@ -203,11 +211,13 @@ export class Lanes<T extends Consignment> {
       }
       report(ended);
     };
-    const upload = new Upload(this.seal(parcels.map(({ item }) => item), passage), () => {
+    const upload = new Upload(this.seal(parcels.map(({ item }) => item), passage, lane), () => {
       this.schedule(lane);
     });
+    const others = () => this.routes?.othersThanPrimary((parcels[0] as Parcel).item.content.key) ?? [];
     lane.requests.add(upload);
-    const rest = await post(this.port, lane.url, this.path, upload, passage.uploadMs, hear);
+    const rest = await post(this.port, lane.url, this.path, upload, passage.uploadMs, hear, others);
+    lane.down = rest.down;
     lane.requests.delete(upload);
     const [answered, tookMs] = [owed.size < parcels.length || rest.reason !== "unreachable", performance.now() - sentAt];
     lane.link.leave(passage, answered);
@@ -223,10 +233,10 @@ export class Lanes<T extends Consignment> {
       // It has only waited behind the others, unless the connection was lost at once.
       if (tookMs >= QUICK_MS) parcel.excusedMs += tookMs;
       return [parcel, unsent(rest.detail)];
-    }));
+    }), rest.down);
     // A backlog would take minutes to fail in small requests, so it fails as if it had been in this one.
     if (passage.narrowBytes > 0 && lane.decidedAt < sentAt && (!answered || tookMs >= QUICK_MS)) {
-      handBack(empty(lane), "the node has stopped taking writes", sentAt + crossedMs);
+      handBack(empty(lane), "the node has stopped taking writes", sentAt + crossedMs, rest.down);
     }
     if (passage.narrowBytes > 0) this.silentSince = answered ? Infinity : Math.min(this.silentSince, sentAt);
     if (passage.narrowBytes > 0 && performance.now() - this.silentSince > DEAD_LINK_MS) {

@@ -113,7 +113,7 @@ export class Nodes {
   /**
    * Runs attempt, which must verify what it fetches, on one node after another until it succeeds. A silent one is not waited for alone.
    * After the refusals in slowerWay the caller gets its proof by other questions, so then a node that is away is not waited for again.
-   * Any `holders` are asked before the seeds, in their order, unless there is a front.
+   * Any `holders` are asked before the seeds, in their order but with suspects last, unless there is a front.
    */
   async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = [], holders: readonly NamedNode[] = []): Promise<T> {
     signal?.throwIfAborted();
@@ -271,7 +271,8 @@ export class Nodes {
       return this.away.has(url) && codes.length > 0 && codes.every((code) => slowerWay.includes(code));
     };
     const seeds = this.bestFirst(this.nearest && !this.suspects.has(this.nearest) ? [...this.seeds, this.nearest] : this.seeds);
-    const entries = [...holders.filter((url) => !this.away.has(url)), ...seeds, ...holders];
+    const present = holders.filter((url) => !this.away.has(url));
+    const entries = [...present.filter((url) => !this.suspects.has(url)), ...present, ...seeds, ...holders];
     return {
       next: (silent) => {
         for (const seed of entries) {

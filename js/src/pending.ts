@@ -21,7 +21,9 @@ export interface Pending {
   patience?: Patience;
   /** It has been refused as a primary that was replaced would refuse it. */
   turnedAway?: boolean;
-  /** Its next attempt keeps the deadline. */
+  /** Its last attempt at a node got no connection, and the link was not to blame. */
+  down?: boolean;
+  /** Its next attempt keeps the deadline. It is undefined until the first has ended. */
   hopeless?: boolean;
   /** Its present attempt has kept the deadline. */
   kept?: boolean;
@@ -53,8 +55,12 @@ export function pendingOf(ticket: Ticket): Pending {
   return { ticket, last: { outcome: "refused" }, inDoubt: ticket.live };
 }
 
-/** Reports whether p's next attempt keeps its deadline. A transaction can only wait for a shard that is down, so then all its parts do. */
-export const keepsDeadline = (p: Pending, commit: Commit | undefined): boolean => (commit?.pending ?? [p]).some(({ hopeless }) => hopeless);
+/**
+ * Reports whether p's next attempt keeps its deadline. A transaction can only wait for a shard that is down, so then all its parts do.
+ * A conflict may come of a shard whose silence has not been noticed yet, so it earns no later one until every part has had an answer.
+ */
+export const keepsDeadline = (p: Pending, commit: Commit | undefined): boolean =>
+  (commit?.pending ?? [p]).some(({ hopeless }) => hopeless ?? p.last.reason === "conflict");
 
 /** Returns the operation whose failure says most about a transaction. */
 export function culpritOf({ finished, pending }: Commit): Pending {
@@ -90,7 +96,9 @@ function goesOn(p: Pending, commit: Commit | undefined, now: Moment): boolean {
     if (commit ?? ticket.live) for (const each of commit?.pending ?? [p]) each.patience?.renew();
   }
   // Once a refusal can soon be proven, doubt is no reason to wait for a shard without a quorum. The appeal must come first.
-  const provable = last.reason === "no_quorum" && now.deadline(0) > ticket.deadline + now.span / 2;
+  // A failover takes less than a span of beats, and those pass only while sealers run. A failed connection takes seconds, so it counts sooner.
+  const overdueBeats = now.deadline(0) - ticket.deadline;
+  const provable = last.reason === "no_quorum" ? overdueBeats > now.span / 2 : last.reason === "unreachable" && p.down === true && overdueBeats > 0;
   const waitsItsTurn = bulk !== undefined && passes(last) && performance.now() - bulk.decidedAt < patience.spanMs(inDoubt);
   const lasts = patience.lasts(inDoubt && !provable) || waitsItsTurn;
   const lapses = last.reason === "expired" || now.isPast(ticket.deadline);

@@ -8,6 +8,7 @@ import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { setImmediate } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
+import { urlToHttpOptions } from "node:url";
 import { compare, concat, fromHex, placeOf, toBigInt } from "./bytes.js";
 import type { Dates } from "./dates.js";
 import { connectFirst, headOf, USER_AGENT } from "./dial.js";
@@ -19,6 +20,7 @@ import type { Nodes } from "./nodes.js";
 import { type OfferedProof, type Outcomes, readOfferedProof } from "./outcome.js";
 import { type Guard, guarded } from "./reach.js";
 import { MAX_GROUP_WRITES, type Signer } from "./signing.js";
+import { PROBE_GAP_MS, Probes } from "./silence.js";
 import type { Verdict } from "./verdict.js";
 
 /** For each path, it runs from when a request has its connection, and outlasts the node's own wait for the seal. */
@@ -45,7 +47,7 @@ const REASONS = [
 
 /** What a publisher needs to use the nodes' write ports. */
 export interface WritePort {
-  agent: Agent;
+  connections: Connections;
   signer: Signer;
   dates: Dates;
   closed: AbortSignal;
@@ -96,6 +98,13 @@ export class Routes {
     return this.shards[this.shardOf(key)]?.backups ?? [];
   }
 
+  /** Returns the write URLs of the other members, and of one node that is no member. */
+  othersThanPrimary(key: Uint8Array): string[] {
+    const [primary, backups] = [this.primaryOf(key), this.backupsOf(key)];
+    const stranger = this.shards.find(({ url }) => url !== undefined && url !== primary && !backups.includes(url))?.url;
+    return stranger === undefined ? backups : [...backups, stranger];
+  }
+
   /** Returns the members that take reads, with the primary first. */
   holdersOf(key: Uint8Array): NamedNode[] {
     return this.shards[this.shardOf(key)]?.holders ?? [];
@@ -109,6 +118,8 @@ export class Routes {
 
 /** The TCP connection under each one of TLS. */
 const beneath = new WeakMap<object, Socket>();
+
+class NoHandshakeError extends Error {}
 
 /** Its connections can be reset. One that is only closed goes on sending what the system holds of it, which can fill a slow link for long. */
 class ResettableAgent extends Agent {
@@ -136,7 +147,7 @@ class ResettableAgent extends Agent {
   private async open(options: RequestOptions, dial: AbortController): Promise<Duplex> {
     const addresses = await guarded(await lookUp(options.host ?? "localhost"), this.guard);
     const timer = setTimeout(() => {
-      dial.abort(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`));
+      dial.abort(new NoHandshakeError(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`));
     }, HANDSHAKE_TIMEOUT_MS).unref();
     const socket = await connectFirst(addresses, Number(options.port), dial.signal);
     const secure = super.createConnection({ ...options, socket } as RequestOptions) as Duplex;
@@ -148,13 +159,50 @@ class ResettableAgent extends Agent {
   }
 }
 
-/** Returns connections that show a publisher's certificate, and accept any node of the registry under any host name. */
-export function newAgent(ca: string, cert: string, key: string, guard: Guard): Agent {
-  return new ResettableAgent({
-    ca, cert, key, rejectUnauthorized: true, keepAlive: true, minVersion: "TLSv1.3",
-    checkServerIdentity: (_, { subjectaltname = "" }) =>
-      subjectaltname.split(", ").some((name) => name.startsWith("URI:shardroot://v1/node/")) ? undefined : new Error("the server is not a node"),
-  }, guard);
+/** Connections that show a publisher's certificate, and accept any node of the registry under any host name. */
+export class Connections {
+  readonly kept: ResettableAgent;
+  /** Each of its requests has a handshake of its own, so a node that leaves one unanswered is up. */
+  readonly fresh: ResettableAgent;
+  readonly probes = new Probes((url) => this.shakeHands(url));
+  private readonly options: AgentOptions;
+
+  constructor(ca: string, cert: string, key: string, guard: Guard) {
+    this.options = {
+      ca, cert, key, rejectUnauthorized: true, minVersion: "TLSv1.3",
+      checkServerIdentity: (_, { subjectaltname = "" }) =>
+        subjectaltname.split(", ").some((name) => name.startsWith("URI:shardroot://v1/node/")) ? undefined : new Error("the server is not a node"),
+    };
+    this.kept = new ResettableAgent({ ...this.options, keepAlive: true }, guard);
+    this.fresh = new ResettableAgent({ ...this.options, keepAlive: false }, guard);
+  }
+
+  /** Closes the idle connections to a node. */
+  dropIdle(url: string): void {
+    const { hostname, port } = urlToHttpOptions(new URL(url));
+    for (const [name, sockets] of Object.entries(this.kept.freeSockets)) {
+      if (name.startsWith(`${hostname}:${port}:`)) for (const socket of [...(sockets ?? [])]) socket.destroy();
+    }
+  }
+
+  destroy(): void {
+    this.kept.destroy();
+    this.fresh.destroy();
+  }
+
+  private shakeHands(url: string): Promise<void> {
+    const { hostname: host, port } = urlToHttpOptions(new URL(url));
+    return new Promise((resolve, reject) => {
+      const end = (error?: unknown) => {
+        if (error instanceof NoHandshakeError) reject(error);
+        else resolve();
+      };
+      this.fresh.createConnection({ ...this.options, host, port }, (error, secure) => {
+        if (error) end(error);
+        else secure.on("error", end).once("close", end).once("secureConnect", () => secure.destroy());
+      });
+    });
+  }
 }
 
 /** A node's answers, by the index of each write in its request. None of them is proven. */
@@ -258,10 +306,19 @@ export class Upload {
 export interface Rest extends Verdict {
   /** If not, no node has seen any of the request. Nothing that a node says can clear this. */
   mayHaveLeft: boolean;
+  /** The node takes no connection, and the link is not to blame. */
+  down: boolean;
 }
 
-/** Makes one attempt at the writes in body, which has uploadMs more than usual. It reports the node's answers as they come. */
-export async function post({ agent, dates, closed }: WritePort, url: string, path: Path, body: Upload, uploadMs: number, hear: Hearer): Promise<Rest> {
+/**
+ * Makes one attempt at the writes in body, which has uploadMs more than usual. It reports the node's answers as they come.
+ * It ends early if the node is silent while one of the `others` is not.
+ */
+export async function post(port: WritePort, url: string, path: Path, body: Upload, uploadMs: number, hear: Hearer, others: () => string[] = () => []): Promise<Rest> {
+  const { connections, dates, closed } = port;
+  const agent = path === "appeals" ? connections.fresh : connections.kept;
+  let probing: NodeJS.Timeout | undefined;
+  let [down, ended] = [false, false];
   let socket: unknown;
   let posted: ClientRequest | undefined;
   let timer: NodeJS.Timeout | undefined;
@@ -272,6 +329,17 @@ export async function post({ agent, dates, closed }: WritePort, url: string, pat
   };
   // A request leaves only after a handshake, which may have been an earlier request's.
   const mayHaveLeft = () => socket instanceof TLSSocket && socket.authorized;
+  const probe = async () => {
+    const silent = mayHaveLeft() && (await connections.probes.isSilent(url, others()));
+    if (ended) return;
+    if (!silent) {
+      probing = setTimeout(() => void probe(), PROBE_GAP_MS);
+      return;
+    }
+    down = true;
+    connections.dropIdle(url);
+    giveUp();
+  };
   let rest: Verdict;
   const reasons = new Set<string | undefined>();
   try {
@@ -282,6 +350,7 @@ export async function post({ agent, dates, closed }: WritePort, url: string, pat
       sent.on("error", reject).on("socket", (given) => {
         socket = given;
         timer = setTimeout(giveUp, REQUEST_TIMEOUTS_MS[path] + uploadMs);
+        if (path !== "appeals") probing = setTimeout(() => void probe(), PROBE_GAP_MS + uploadMs);
       });
       // After some replies, such as an upgrade, this is the only event.
       sent.on("close", () => {
@@ -308,8 +377,11 @@ export async function post({ agent, dates, closed }: WritePort, url: string, pat
     // A node sends such an alert about a certificate that it does not accept.
     if (/^ERR_SSL_.*ALERT_.*(CERTIFICATE|UNKNOWN_CA)/.test((error as NodeJS.ErrnoException).code ?? "")) rest = { outcome: "refused", reason: "forbidden", detail };
     if (error instanceof RefusedError && REFUSALS.includes(error.code)) rest = { outcome: "refused", reason: error.code, detail };
+    if (rest.reason === "unreachable" && !mayHaveLeft()) down = !(error instanceof NoHandshakeError) || (await connections.probes.reachesAny(others()));
   }
+  ended = true;
   clearTimeout(timer);
+  clearTimeout(probing);
   // A node may answer early, and what has not left by now must never leave.
   if (body.unsentBytes > 0) posted?.destroy();
   if (reasons.has("not_primary")) {
@@ -317,5 +389,5 @@ export async function post({ agent, dates, closed }: WritePort, url: string, pat
     await setImmediate();
     Object.values(agent.freeSockets).flat().find((free) => free === socket)?.destroy();
   }
-  return { ...rest, mayHaveLeft: mayHaveLeft() };
+  return { ...rest, mayHaveLeft: mayHaveLeft(), down };
 }

@@ -6,7 +6,6 @@
 
 /// <reference types="node" />
 import { setMaxListeners } from "node:events";
-import type { Agent } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BytesOrText, MAX_VALUE_BYTES, toBytes } from "./bytes.js";
 import { parseConfig, type PublisherConfig } from "./config.js";
@@ -19,7 +18,7 @@ import { isLargePart, type Large, LargeTurns } from "./large.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
 import { type Commit, culpritOf, type Pending, pendingOf, verdictOf } from "./pending.js";
-import { newAgent, type Routes } from "./primaries.js";
+import { Connections, type Routes } from "./primaries.js";
 import { Rights } from "./rights.js";
 import { type Content, MAX_GROUP_WRITES, type Operation, Signer, sizeOf } from "./signing.js";
 import { checkRetryOf, Ticket } from "./ticket.js";
@@ -139,14 +138,14 @@ export class Publisher {
     readonly client: Client,
     private readonly signer: Signer,
     private readonly rights: Rights,
-    private readonly agent: Agent,
+    private readonly connections: Connections,
     private readonly patienceMs: number,
   ) {
     const closed = this.closing.signal;
     setMaxListeners(0, closed);
     this.dates = new Dates(client, closed);
     this.largeTurns = new LargeTurns(TXN_BYTES_AT_ONCE, patienceMs, closed);
-    this.courier = new Courier(client, { agent, signer, dates: this.dates, closed }, this.largeTurns, patienceMs);
+    this.courier = new Courier(client, { connections, signer, dates: this.dates, closed }, this.largeTurns, patienceMs);
   }
 
   /** Takes the parsed client.json that `shardroot issue` wrote. It sends no request. */
@@ -156,7 +155,7 @@ export class Publisher {
     if (!ca || !certificate || !key) throw new RangeError("the config has no publisher's credential");
     const client = await Client.create(reader);
     const [signer, rights] = [new Signer(ca, certificate, key), new Rights(certificate, client.verifier.kept)];
-    return new Publisher(client, signer, rights, newAgent(ca, certificate, key, client.nodes.reach.check), patienceMs);
+    return new Publisher(client, signer, rights, new Connections(ca, certificate, key, client.nodes.reach.check), patienceMs);
   }
 
   /** Writes one record, and waits for the outcome. */
@@ -208,7 +207,7 @@ export class Publisher {
   /** Ends the writes that are under way, each as `refused` if it was never sent, and closes the connections. */
   close(): void {
     this.closing.abort(new Error("the publisher is closed"));
-    this.agent.destroy();
+    this.connections.destroy();
   }
 
   private async send(writes: readonly Write[], bulk?: Pending["bulk"]): Promise<WriteResult[]> {

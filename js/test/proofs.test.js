@@ -62,6 +62,12 @@ test("a seed's stale statement lets nothing leave, and a wrong clock stops nothi
 });
 
 describe("proofs", { concurrency: true }, () => {
+  test("a retry under an id from the far future ends", { timeout: 120_000 }, async (t) => {
+    const { publisher } = await scripted(t, () => refused("recovering"), once);
+    const far = (2 ** 40).toString(16).padStart(16, "0");
+    assert.equal((await publisher.put("k", "v", { retryOf: far + "7".repeat(32) + far })).outcome, "unknown");
+  });
+
   test("a registry that signs no statements gets no write", async (t) => {
     const { config } = await scripted(t, assert.fail);
     const old = await diverted(t, config.seeds[0], ({ pathname }) => (pathname === "/v1/statement" ? { status: 404, body: { error: "not_found", message: "" } } : undefined));

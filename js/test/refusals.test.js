@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { run, startCluster } from "./support/cluster.js";
-import { REPOSITORY, scratchFolder } from "./support/files.js";
+import { PACKAGE, REPOSITORY, scratchFolder } from "./support/files.js";
 import { publisherOf } from "./support/primary.js";
 
 const ended = ({ outcome, reason }) => [outcome, reason];
@@ -26,22 +26,27 @@ async function membersOf(cluster, key, url = cluster.urls[0]) {
 }
 
 describe("on real clusters", { concurrency: true }, () => {
-  for (const survivor of ["primary", "backup"]) {
-    test(`a shard with only its ${survivor} left refuses within ten beats`, async (t) => {
+  for (const [survivor, signal] of ["primary", "backup"].flatMap((role) => [[role, "SIGKILL"], [role, "SIGSTOP"]])) {
+    test(`a shard with only its ${survivor} left after ${signal} refuses within ten beats`, async (t) => {
       // With a spare node, the shard would soon have a quorum again.
       const cluster = await started(t, "--nodes", "3", "--epoch-interval", "2s");
       const publisher = await publisherOf(t, cluster.config);
       assert.equal((await publisher.put("k", "first")).outcome, "sealed");
+      // These leave idle connections to every node, on which a paused one takes a request and says nothing.
+      const spread = Array.from({ length: 64 }, (_, i) => ({ key: Uint8Array.of(4 * i + 1), value: "" }));
+      await Promise.all([publisher.write(spread), publisher.commit({ writes: spread.map(({ key }) => ({ key: Uint8Array.of(...key, 0), value: "" })) })]);
       const members = await membersOf(cluster, "k");
       const [left] = members.splice(survivor === "primary" ? 0 : 1, 1);
-      for (const { pid } of members) process.kill(pid, "SIGKILL");
+      for (const { pid } of members) process.kill(pid, signal);
       await sleep(500);
       const [{ beat }, began] = [await getJSON(`${left.url}/v1/statement`), performance.now()];
       const results = await Promise.all([
         publisher.put("k", "lost"),
         publisher.commit({ writes: [{ key: "0", value: "lost" }, { key: "k", value: "lost" }] }),
+        publisher.commit({ writes: [{ key: "k/alone", value: "lost" }] }),
         publisher.write(Array.from({ length: 5000 }, (_, i) => ({ key: `k/${i}`, value: "lost" }))),
       ]);
+      if (signal === "SIGSTOP") for (const { pid } of members) process.kill(pid, "SIGKILL");
       t.diagnostic(`it took ${Math.round(performance.now() - began)} ms, with the reasons ${[...new Set(results.flat().map((r) => r.reason))]}`);
       assert.deepEqual(new Set(results.flat().map((r) => r.outcome)), new Set(["refused"]));
       const beats = (await getJSON(`${left.url}/v1/statement`)).beat - beat;
@@ -62,6 +67,20 @@ describe("on real clusters", { concurrency: true }, () => {
     const patient = await publisherOf(t, cluster.config, { patienceMs: 60_000 });
     assert.equal((await patient.put("b", "", { retryOf: unsure.id })).outcome, "sealed");
     assert.equal((await patient.client.get("c")).present, false);
+  });
+
+  test("a program with a wrong clock does not end while it waits for a second statement", async (t) => {
+    const { config } = await started(t, "--nodes", "3", "--shards", "1");
+    const program = `
+      import { Publisher } from "shardroot/publisher";
+      const [{ config, skewMs }, now] = [JSON.parse(process.argv[1]), Date.now];
+      Date.now = () => now() + skewMs;
+      console.log((await (await Publisher.create(config)).put("k" + skewMs, "v")).outcome);`;
+    // Whether anything else keeps a program running at that moment is a matter of chance, so there are several.
+    for (const skewMs of [-240_000, -120_000, -60_000, -30_000, 30_000, 60_000, 120_000, 240_000]) {
+      const { stdout } = await run(process.execPath, ["--input-type=module", "--eval", program, JSON.stringify({ config, skewMs })], { cwd: PACKAGE });
+      assert.equal(stdout, "sealed\n");
+    }
   });
 
   test("a primary that calls a write refused, and keeps it", async (t) => {

@@ -172,6 +172,19 @@ test("an attempt that outlasts the patience shortens the wait for an appeal", as
   assert.deepEqual([outcome, abandoned], ["refused", false]);
 });
 
+test("a conflict earns no later deadline until every part has had an answer", async (t) => {
+  const [log, deadlines, conflict] = [new TestLog().seal(2), new Set(), { outcome: "refused", reason: "conflict" }];
+  const lower = await servePrimary(t, ({ deadline }) => deadlines.add(deadline) && conflict);
+  // The publisher counts a beat in this time.
+  const upper = await servePrimary(t, () => sleep(3500).then(() => seal(log)));
+  const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
+    version: 1, nodes: [lower, upper].map(({ url }, id) => ({ id, write_url: url })), routes: ["", "6d"].map((lo, id) => ({ lo_hex: lo, primary: id, members: [id] })),
+  } }));
+  t.after(seed.close);
+  const { outcome } = await (await publisherOf(t, configOf(log, [seed.url]), { patienceMs: 60_000 })).commit({ writes: puts("a", "z") });
+  assert.deepEqual([outcome, deadlines.size], ["sealed", 1]);
+});
+
 test("a refusal of a wide transaction says why", async (t) => {
   const { publisher } = await scripted(t, () => ({ outcome: "refused", reason: "bad_input" }), { patienceMs: 0 });
   const keys = Array.from({ length: 128 }, (_, i) => String(i).padStart(1024, "0"));

@@ -27,6 +27,8 @@ type Date struct {
 	Fresh bool
 	// At least Passed beats have come since the statement, unless roots have stopped, and at most MayHavePassed.
 	Passed, MayHavePassed uint64
+	// Leaps counts the statements that have shown the one before to be older than it seemed. A wrong clock can hide that.
+	Leaps uint64
 }
 
 // Span returns the beats for which a signature is usually good. It is as many as a batch has to be
@@ -53,6 +55,11 @@ func (d Date) Closes(deadline uint64) bool { return d.JudgedFromBeat > deadline 
 
 // Forgets reports whether a request id of that epoch has ended, so that no absence can be proven of it.
 func (d Date) Forgets(idEpoch uint64) bool { return idEpoch < d.OldestID }
+
+// IsFarBefore reports whether no client of this registry can have made a request id of that epoch yet. It may be from before a restore.
+func (d Date) IsFarBefore(idEpoch uint64) bool {
+	return d.Fresh && idEpoch > d.Epoch+MostSpans*d.Span()
+}
 
 // IsAging reports whether a request id of that epoch has used half its life. A later deadline might close only after its end.
 func (d Date) IsAging(idEpoch uint64) bool {

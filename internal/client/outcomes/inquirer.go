@@ -122,7 +122,7 @@ func (q *Inquirer[T]) look(date Date) (due, ended []*Case[T], waiting, last bool
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.cases = slices.DeleteFunc(q.cases, func(c *Case[T]) bool {
-		if date.Forgets(c.Request.IDEpoch) {
+		if date.Forgets(c.Request.IDEpoch) || date.IsFarBefore(c.Request.IDEpoch) {
 			c.until = min(c.until, date.Beat)
 		}
 		switch {

@@ -47,7 +47,8 @@ type Statements struct {
 	// It came at learnedAt, and nodes were last asked for a newer one at askedAt.
 	learnedAt, askedAt time.Duration
 	// skew is how old the last statement that was seen to follow another seemed on arrival. So a wrong clock stops no write.
-	skew time.Duration
+	skew  time.Duration
+	leaps uint64
 }
 
 // Date returns the registry's time.
@@ -61,7 +62,7 @@ func (s *Statements) date() Date {
 	if s.newest == nil {
 		return Date{}
 	}
-	d := Date{Epoch: s.newest.Epoch, Beat: s.newest.Beat, JudgedFromBeat: s.newest.JudgedFromBeat, OldestID: s.newest.OldestID}
+	d := Date{Epoch: s.newest.Epoch, Beat: s.newest.Beat, JudgedFromBeat: s.newest.JudgedFromBeat, OldestID: s.newest.OldestID, Leaps: s.leaps}
 	held, dated := remote.Now()-s.learnedAt, time.Since(s.newest.Time)
 	age, beatTime := max(held, min(dated.Abs(), (dated-s.skew).Abs())), d.beatTime()
 	d.Fresh, d.Passed, d.MayHavePassed = age <= freshTime, uint64(held/beatTime), uint64(age/beatTime)+1
@@ -80,6 +81,9 @@ func (s *Statements) take(signed []byte, awaited bool) (*verify.SignedStatement,
 	if newer {
 		if awaited && last != nil && at-s.askedAt <= freshTime && statement.Time.Sub(last.Time).Abs() <= freshTime {
 			s.skew = time.Since(statement.Time)
+		}
+		if last != nil && statement.Time.Sub(last.Time) > at-s.learnedAt+freshTime {
+			s.leaps++
 		}
 		s.newest, s.learnedAt, s.askedAt = statement, at, at
 	}

@@ -118,6 +118,28 @@ func TestKillingAnyOneProcessLosesNoWrite(t *testing.T) {
 	flow.check(t, c.Client)
 }
 
+func TestAWriteInDoubtIsRefusedInTimeByAShardWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Spec.EpochInterval = 3, 2*time.Second })
+	key := seal(t, c.Client, 0, 1)[0].Key // That leaves a stream open, on which a paused primary takes the next write.
+	_, holders := c.Holders(t, key)
+	beat := func() uint64 {
+		statement, err := c.Client.Statement(t.Context(), newestEpoch(t, c.Client)+1)
+		Check(t, err)
+		return statement.Beat
+	}
+	began := beat()
+	for _, p := range holders[:2] {
+		p.Pause()
+		defer p.Resume()
+	}
+	result, err := c.Client.Put(t.Context(), key, []byte("refused"))
+	// The time is counted in beats, so a slow machine does not matter.
+	if beats := beat() - 1 - began; err != nil || result.Outcome != client.Refused || beats > 10 {
+		t.Errorf("got %+v, %v after %d beats, want a refusal within 10", result, err, beats)
+	}
+}
+
 func TestShardWithOneReplicaLeftRefusesWritesAndServesProofs(t *testing.T) {
 	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 }) // A spare node would get a copy at once.
