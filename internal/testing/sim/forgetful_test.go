@@ -212,7 +212,11 @@ func (a *amnesia) keepTwinsDisks() {
 }
 
 // bringBackTheLog does what the sealers ask for if most have gone back, and none is left with the marked log.
+// If only a minority has, the others' disks are the newest, and it says so when they ask (R14).
 func (a *amnesia) bringBackTheLog() {
+	if a.sealersBack <= len(a.sealers)/2 {
+		defer a.answerForEmptiedKeepers()()
+	}
 	for epoch := a.epoch(); !a.RunUntil(2*resumeLimit, func() bool { return a.epoch() > epoch+1 }); {
 		if len(a.taken) == 0 || a.sealersBack <= len(a.sealers)/2 {
 			a.t.Fatalf("at %v: sealing does not resume\n%s", a.Now(), a.describe())
