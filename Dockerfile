@@ -9,7 +9,7 @@ RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /out/ \
 
 # A shell and tar are needed to send a machine its folder.
 FROM debian:13-slim
-RUN useradd --uid 10001 --user-group shardroot && install -d -o shardroot -g shardroot /var/lib/shardroot
+RUN useradd --uid 10001 --user-group --home-dir /var/lib/shardroot shardroot && install -d -o shardroot -g shardroot /var/lib/shardroot
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /out/shardroot /usr/local/bin/
 USER 10001:10001

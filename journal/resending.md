@@ -39,7 +39,7 @@ since `import` writes only to a file that already has the random name of this ru
 | Where are steps confirmed? | In a file, which the next run reads too | A socket. Confirmations that come after the watch has ended or died would be lost, and each loss costs a minute's wait |
 | Does the watch wait for a confirmation? | No. It prints on, and only its durable mark lags | A wait for each step, or at the end, never ends behind a filter that buffers |
 | When is a reader one that will not confirm? | Once it has read past the start line, is still there, and has not registered a second later | What lies unread in the pipe tells that only without a filter: `tee` takes the first steps before `import` has started. To require confirmations for good, once a state has had one, would change what other readers see |
-| What does an `import` do that cannot reach the file? | It warns, and goes on | To refuse would lose the lines that `ssh` has taken by then, and the run with `--into` that follows would lack them |
+| What does an `import` do that cannot reach the file? | It warns, and goes on by its bookmark | To refuse would lose the lines that `ssh` has taken by then, and the run with `--into` that follows would lack them |
 | Who keeps two runs' writes apart? | The new `import` waits for the old one's lock, and then for its writes, with the code of `--into` | A watch that waited for the lock would never start in a loop that feeds one `import` |
 
 A reader that confirms is always a step or two behind. The log was rewritten only when nothing was unprinted, and would have grown for ever, so it now carries those steps over.
@@ -48,3 +48,20 @@ The first test killed the processes at random moments, and passed even while a b
 
 Twelve pipes, four of them through `tee`, then copied 1,000 writes a second between two real registries for 330 s. They were killed 116 times: the import, the watch, both, or the watch with the next run started at once.
 The copy ended equal to the source, in all 151,905 records. Its logs still showed one hole. An import that waited for the lock was overtaken by a third run, and went on without it, so it could have written old values over new. It now stops.
+
+## A bookmark where nothing comes back
+
+Behind `ssh` the watch cannot learn what was sealed, so it cannot keep the right steps. But the two sides can find out afterwards that some are missing.
+The start line names the last epoch whose changes the state has passed, and `import` keeps the last epoch that it has sealed. If the first is later, it stops, and `--since` fills the gap.
+
+| Option | Why not, or why |
+|---|---|
+| Compare the bookmark with the epoch at which the run starts | Most steps have no changes, so a quiet feed would stop after each broken connection |
+| Keep the bookmark as a record in the copy | It needs a key and a right of its own, and the copy would differ from its source |
+| Compare a hash of the prefix with the copy | It reads the whole prefix at each start, and fails behind a filter, without `--initial`, or beside other writers |
+| Have the watch print its last minutes again at each start | Other readers would see lines twice, and no number of minutes is enough |
+| Go on with a warning if there is no bookmark | A container that keeps no files would then be wrong in silence after each kill |
+| **A file for each state and copy, in the importer's home** | Chosen. It costs each side one more sync for a step |
+
+At first an `import` that could reach the watch went only by the watch's own record of confirmations. But of two imports behind `tee`, the first to start confirms, and in the next run that may be the other.
+So a bookmark now counts wherever there is one. The price is a needless stop if one state is used with the pipe, then with `--into`, and then with the pipe again.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -76,7 +78,13 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	}
 	defer file.Close()
 	if options.Piped = !isRegularFile(file); options.Piped {
-		confirmer := &watchlog.Confirmer{Waits: func() { a.warn("waiting for the import of the watch's last run to end") }}
+		confirmer := &watchlog.Confirmer{
+			Target: fmt.Sprint(c.Verifier().Key().Fingerprint()),
+			Waits:  func() { a.warn("waiting for the import of the watch's last run to end") },
+		}
+		if home, err := os.UserHomeDir(); err == nil {
+			confirmer.Folder = filepath.Join(home, ".shardroot", "imports")
+		}
 		defer confirmer.Close()
 		options.Register = a.registrar(ctx, c, confirmer)
 	}

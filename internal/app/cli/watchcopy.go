@@ -65,21 +65,28 @@ func (a *app) registrar(ctx context.Context, c *client.Client, confirmer *watchl
 		var offer watchlog.Offer
 		_ = json.Unmarshal(member, &offer) // Otherwise it names no file.
 		r, err := confirmer.Register(ctx, offer)
-		if errors.Is(err, watchlog.ErrUnreachable) {
-			// To stop here would lose the lines that the watch has passed by now.
-			a.warn("warning: %v. If this import is killed or fails, the copy will lack changes for good, and must be made anew. Use watch --into, which loses none", err)
-			return nil, nil
+		if gap, isGap := errors.AsType[*watchlog.GapError](err); isGap {
+			return nil, fmt.Errorf("%w. %s", gap, adviseOnGap(gap, confirmer.Folder))
 		} else if err != nil {
 			return nil, err
 		}
-		if r.Missed {
-			a.warn("warning: the watch has passed changes that no import has confirmed. Unless their import ended well, the copy lacks them, and must be made anew. Use watch --into if a filter delays the lines")
+		if r.Unreachable != nil {
+			a.warn("warning: %v. If this import is killed or fails, the next one stops, and says what to watch again. Use watch --into, which goes on by itself", r.Unreachable)
 		}
 		if r.Inherits {
 			err = a.outlastEarlierRun(ctx, c)
 		}
 		return r.Confirm, err
 	}
+}
+
+func adviseOnGap(gap *watchlog.GapError, bookmarks string) string {
+	const again = "Wait a minute for the last import's writes, and run the pipe with a new --state and with --since "
+	if gap.End == 0 {
+		return fmt.Sprintf("An import keeps that in %s, which must outlast it. %s%d if you know that they were. Otherwise make the copy anew",
+			cmp.Or(bookmarks, "its home folder"), again, gap.Changed)
+	}
+	return fmt.Sprintf("%s%d in place of --initial. If that epoch can no longer be proven, make the copy anew", again, gap.End-1)
 }
 
 // copySteps returns nil once the copy has sealed every change that is yet to be printed.

@@ -22,6 +22,7 @@ func startPipe(ctx context.Context, t *testing.T, from, to *Cluster, filtered bo
 	t.Helper()
 	watching = daemon.Child(ctx, append([]string{Binary(t), "--config", from.ConfigPath(), "watch", "--json", "--initial", "--prefix", watched}, flags...), t.Output())
 	importing = daemon.Child(ctx, []string{Binary(t), "--config", to.ConfigPath(), "import", "-"}, t.Output())
+	importing.Env = append(importing.Environ(), "HOME="+filepath.Dir(to.ConfigPath())) // It keeps a bookmark there.
 	stages := []*exec.Cmd{watching, importing}
 	if filtered {
 		tee := daemon.Child(ctx, []string{"tee"}, t.Output())
@@ -87,7 +88,7 @@ func TestAPipePassesNoChangeThatWasRefused(t *testing.T) {
 	t.Parallel()
 	from, to := Start(t), Start(t, shortWindow)
 	narrow := shell{config: to.ConfigPath()}.last(t, 0, "issue", "publisher", "narrow", "--prefix=a/", "--out", filepath.Join(t.TempDir(), "narrow"))
-	const pipe = `"$0" --config "$1" watch --json --initial --prefix= --until "$2" --state "$3" | "$0" --config "$4" import -`
+	const pipe = `"$0" --config "$1" watch --json --initial --prefix= --until "$2" --state "$3" | HOME="$3.home" "$0" --config "$4" import -`
 	args := []string{"-c", pipe, Binary(t), from.ConfigPath(), fmt.Sprint(putNumbered(t, from, 1, "a/", "b/")), filepath.Join(t.TempDir(), "state")}
 	if out, err := exec.CommandContext(t.Context(), "sh", append(args, narrow.text("config"))...).CombinedOutput(); err == nil {
 		t.Fatalf("got %s, want a refusal", out)
@@ -103,4 +104,35 @@ func TestAnImportSaysThatItCannotConfirmSteps(t *testing.T) {
 	if !strings.Contains(out.Stderr, "--into") || !strings.Contains(out.Stdout, "1 record sealed") {
 		t.Errorf("got %+v, want the record imported, and a warning that names --into", out)
 	}
+}
+
+// The filter hides the file of confirmations, as ssh or a container does.
+func TestARemoteImportStopsAtAGapAndSaysHowToFillIt(t *testing.T) {
+	t.Parallel()
+	from := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 4000 })
+	to, dir := Start(t, shortWindow), t.TempDir()
+	pipe := func(reader, state string, until uint64, flags string) (string, error) {
+		const script = `"$0" --config "$1" watch --json --prefix= --until "$2" --state "$3" $5 | sed -u 's/[.]confirmed/.elsewhere/' | `
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", script+reader, Binary(t), from.ConfigPath(), fmt.Sprint(until), filepath.Join(dir, state), to.ConfigPath(), flags)
+		cmd.Env = append(os.Environ(), "HOME="+dir)
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	const importing, losing = `"$0" --config "$4" import -`, "cat >/dev/null"
+	succeed := func(out string, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	succeed(pipe(importing, "state", pinnedWrite(t, from, "a", "1"), "--initial"))
+	sealed := pinnedWrite(t, from, "b", "2")
+	succeed(pipe(importing, "state", sealed, ""))
+	succeed(pipe(losing, "state", pinnedWrite(t, from, "c", "3"), ""))
+	last, since := pinnedWrite(t, from, "d", "4"), fmt.Sprint("--since ", sealed)
+	if out, err := pipe(importing, "state", last, ""); err == nil || !strings.Contains(out, since+" ") {
+		t.Fatalf("got %v and %s, want a stop that names %s", err, out, since)
+	}
+	succeed(pipe(importing, "new", last, since))
+	shell{config: to.ConfigPath()}.last(t, 0, "get", "c", fmt.Sprint("--epoch=", pinnedWrite(t, to, "other", "1"))).want(t, "value", "3")
 }

@@ -1,6 +1,7 @@
 package watchlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,18 +38,26 @@ type Offer struct {
 	Run  string `json:"run"`
 	// Repeats says that the first steps are left from an earlier run, whose reader may have begun to write them.
 	Repeats bool `json:"repeats,omitempty"`
+	// Feed is the same in all the runs with one state.
+	Feed string `json:"feed"`
+	// ChangedEnd is one more than the epoch of the last change that the state has passed, or zero.
+	ChangedEnd uint64 `json:"changed_end,omitempty"`
+	// UnconfirmedEnd is the same for the changes that no reader has confirmed.
+	UnconfirmedEnd uint64 `json:"unconfirmed_end,omitempty"`
 }
 
+// A watchPart has what an Offer has of the same names.
 type watchPart struct {
-	run string
-	// unconfirmed says that changes have been passed on the word of the pipe alone, and that no reader has been told.
-	unconfirmed bool
+	run, feed                  string
+	changedEnd, unconfirmedEnd uint64
 }
 
 func (p *watchPart) Walk(c *codec.C) {
-	c.Magic("confirmations 1\n")
+	c.Magic("confirmations 2\n")
 	c.String(&p.run)
-	c.Bool(&p.unconfirmed)
+	c.String(&p.feed)
+	codec.Uint(c, &p.changedEnd)
+	codec.Uint(c, &p.unconfirmedEnd)
 }
 
 type readerPart struct {
@@ -74,6 +83,16 @@ func (f confirmations) read() (w watchPart, r readerPart) {
 		r = readerPart{}
 	}
 	return w, r
+}
+
+// readBookmark returns zero if there is none, or it cannot be read.
+func (f confirmations) readBookmark() (r readerPart) {
+	data := make([]byte, readerOffset)
+	_, _ = f.ReadAt(data, 0) // The frame has a checksum.
+	if _, err := frame.Next(data, &r); err != nil {
+		return readerPart{}
+	}
+	return r
 }
 
 func (f confirmations) write(part codec.Walker, offset int64) error {
@@ -114,50 +133,82 @@ func openConfirmations(statePath string, create bool) (confirmations, error) {
 // ErrUnreachable means that a reader cannot confirm steps to the watch that it reads.
 var ErrUnreachable = errors.New("the watch cannot be told what was imported")
 
+// errOvertaken stops a reader that would write old values over those of a later run's.
+var errOvertaken = errors.New("a later run of the watch has begun while this import waited")
+
 // A Confirmer is the reader's side. A pipe may carry many runs, of many watches. It is safe for concurrent use.
 type Confirmer struct {
+	// Folder holds the bookmarks, unless it is empty. Target names the copy, since one feed may go into many.
+	Folder, Target string
 	// Waits is called before a wait for another reader of the same state.
 	Waits func()
 
-	mu    sync.Mutex               // also held to write a part, so that an old run's does not replace a new one's
-	files map[string]confirmations // that it has locked
+	mu        sync.Mutex               // also held to write a part, so that an old run's does not replace a new one's
+	files     map[string]confirmations // that it has locked, by path
+	bookmarks map[string]confirmations // likewise, by feed
 }
 
 // A Registration is a Confirmer's for one run.
 type Registration struct {
 	// Inherits says that the run repeats steps which another process may have begun to write.
 	Inherits bool
-	// Missed says that earlier changes went to a reader which confirmed nothing.
-	Missed bool
+	// Unreachable, unless nil, is an ErrUnreachable that says why the watch will pass steps without a confirmation.
+	Unreachable error
 
-	owner *Confirmer
-	file  confirmations
-	run   string
+	owner          *Confirmer
+	file, bookmark confirmations // either may have no File
+	run            string
 }
 
-// Register has the watch keep each step until it is confirmed. It first waits for an earlier run's reader to end.
-// An offer is input, so nothing is written to a file that does not name its run already.
+// Register has the watch keep each step until it is confirmed, if it can be reached. It first waits for an earlier run's
+// reader to end. It returns a *GapError if the copy may lack changes that the run does not repeat.
+// An offer is input, so nothing is written to the file that it names unless that has its run already.
 func (c *Confirmer) Register(ctx context.Context, offer Offer) (_ *Registration, err error) {
+	r := &Registration{owner: c, run: offer.Run}
 	c.mu.Lock()
-	f, held := c.files[offer.File]
+	r.file = c.files[offer.File]
+	bookmark, known := c.bookmarks[offer.Feed]
 	c.mu.Unlock()
-	if !held {
-		if f, err = c.lock(ctx, offer); err != nil {
+	if r.file.File == nil {
+		if r.file, err = c.lock(ctx, offer); errors.Is(err, ErrUnreachable) {
+			r.Unreachable = err
+		} else if err != nil {
 			return nil, err
 		}
 	}
+	if err := r.begin(offer.File); err != nil {
+		return nil, err
+	}
+	if r.bookmark = bookmark; known { // All the earlier runs' lines are in this process.
+		return r, nil
+	}
+	if r.bookmark, err = c.lockBookmark(ctx, offer); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.bookmarks[offer.Feed], r.Inherits = r.bookmark, offer.Repeats
+	// Confirmations may have come from another copy's reader, so they count only for one that has nothing else to go by.
+	needed, last := offer.ChangedEnd, r.bookmark.readBookmark()
+	if last.run == "" && r.Unreachable == nil {
+		needed = offer.UnconfirmedEnd
+	}
+	if last.end < needed {
+		return nil, &GapError{Changed: needed - 1, End: last.end}
+	}
+	return r, r.writeBookmark(max(last.end, offer.ChangedEnd))
+}
+
+// begin tells the watch that it has a reader, if the file at path could be locked.
+func (r *Registration) begin(path string) error {
+	c := r.owner
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.files == nil {
-		c.files = map[string]confirmations{}
+		c.files, c.bookmarks = map[string]confirmations{}, map[string]confirmations{}
 	}
-	c.files[offer.File] = f
-	r := &Registration{Inherits: offer.Repeats && !held, owner: c, file: f, run: offer.Run}
-	// The watch writes its part before it reads this one, so either it keeps a step or Missed says so.
-	err = r.write(0)
-	w, _ := f.read()
-	r.Missed = w.unconfirmed
-	return r, err
+	c.files[path] = r.file
+	return r.write(0)
 }
 
 // lock opens an offer's file, and waits for its lock.
@@ -174,8 +225,7 @@ func (c *Confirmer) lock(ctx context.Context, offer Offer) (_ confirmations, err
 		locked := f.tryLock()
 		switch w, r := f.read(); {
 		case w.run != offer.Run && tries > 0:
-			// To go on would write old values over those of that run's reader.
-			err = errors.New("a later run of the watch has begun, and prints these lines again")
+			err = errOvertaken
 		case w.run != offer.Run || w.run == "":
 			err = fmt.Errorf("%w: %s is not that of this run of it", ErrUnreachable, offer.File)
 		case r.run != "":
@@ -198,18 +248,33 @@ func (c *Confirmer) Close() {
 	for _, f := range c.files {
 		_ = f.Close() // A confirmation that is lost costs only time.
 	}
+	for _, f := range c.bookmarks {
+		_ = f.Close() // It was synced.
+	}
 }
 
-// Confirm says that the steps up to an epoch are finished. It does nothing once another run has begun, which repeats them.
+// Confirm says that the steps up to an epoch are finished. The watch is not told once another run has begun, which repeats them.
 func (r *Registration) Confirm(epoch uint64) error {
 	r.owner.mu.Lock()
 	defer r.owner.mu.Unlock()
+	// A bookmark that a crash left behind the watch would show a gap where there is none.
+	if err := r.writeBookmark(epoch + 1); err != nil {
+		return err
+	}
 	return r.write(epoch + 1)
+}
+
+// writeBookmark is called with the owner's mu held.
+func (r *Registration) writeBookmark(end uint64) error {
+	if r.bookmark.File == nil {
+		return nil
+	}
+	return cmp.Or(r.bookmark.write(&readerPart{run: r.run, end: end}, 0), r.bookmark.Sync())
 }
 
 // write is called with the owner's mu held.
 func (r *Registration) write(end uint64) error {
-	if w, _ := r.file.read(); w.run != r.run {
+	if w, _ := r.file.read(); r.file.File == nil || w.run != r.run {
 		return nil
 	}
 	return r.file.write(&readerPart{run: r.run, end: end}, readerOffset)

@@ -22,7 +22,7 @@ import (
 
 const (
 	// registerTime is how long after it has taken the start line a reader may register, before it passes for one that
-	// never will. That leaves time for a filter between the two. One that is later still is told what it has Missed.
+	// never will. That leaves time for a filter between the two. One that is later still goes by its bookmark.
 	registerTime = time.Second
 	// endPatience is how long a watch that ends waits for its reader to take anything. The next run prints the rest.
 	endPatience = 5 * time.Second
@@ -54,13 +54,35 @@ func (l *Log) OpenOutput(to io.Writer, offers bool) (_ *Output, err error) {
 			o.pipe = file
 		}
 	}
-	if o.file, err = openConfirmations(l.path, o.pipe != nil); err != nil || o.file.File == nil || l.state == nil {
+	if o.file, err = openConfirmations(l.path, o.pipe != nil); err != nil || o.file.File == nil {
 		return o, err
 	}
+	l.passing = o.notePassing
 	last, reader := o.file.read()
-	o.Confirmed = reader.run != ""
-	o.part.unconfirmed = last.unconfirmed && !o.Confirmed
-	return o, l.pass(len(l.unprinted), reader.end)
+	if l.state == nil || last.feed == "" {
+		o.part.feed = rand.Text()
+		return o, nil
+	}
+	o.part, o.Confirmed = last, reader.run != ""
+	if err := l.pass(len(l.unprinted), reader.end); err != nil {
+		return o, err
+	}
+	// A crash may have come before the state moved, or the state may have been put back.
+	printedEnd := l.Printed().Signed.Epoch + 1
+	o.part.changedEnd, o.part.unconfirmedEnd = min(o.part.changedEnd, printedEnd), min(o.part.unconfirmedEnd, printedEnd)
+	if reader.end >= o.part.unconfirmedEnd {
+		o.part.unconfirmedEnd = 0
+	}
+	return o, nil
+}
+
+// notePassing makes it durable that the state is about to pass changes, the last of them in an epoch.
+func (o *Output) notePassing(epoch uint64) error {
+	o.part.changedEnd = epoch + 1
+	if _, reader := o.file.read(); reader.end <= epoch {
+		o.part.unconfirmedEnd = epoch + 1
+	}
+	return cmp.Or(o.file.write(&o.part, 0), o.file.Sync())
 }
 
 // Close saves nothing.
@@ -83,7 +105,7 @@ func (o *Output) Start(repeats bool, show func(*Offer) error) (err error) {
 		err = cmp.Or(o.file.write(&o.part, 0), o.file.Sync())
 	}
 	if o.pipe != nil {
-		offer = &Offer{File: o.file.Name(), Run: o.part.run, Repeats: repeats}
+		offer = &Offer{File: o.file.Name(), Run: o.part.run, Repeats: repeats, Feed: o.part.feed, ChangedEnd: o.part.changedEnd, UnconfirmedEnd: o.part.unconfirmedEnd}
 	}
 	if err == nil {
 		err = o.log.Save()
@@ -122,12 +144,7 @@ func (o *Output) pass(patience time.Duration) error {
 	if !slices.ContainsFunc(shown, func(s Step) bool { return s.Changes > 0 }) {
 		return o.log.pass(len(shown), math.MaxUint64) // There is nothing to lose.
 	}
-	if !o.plain && o.isPlain(patience) {
-		o.plain, o.part.unconfirmed = true, true
-		if err := o.file.write(&o.part, 0); err != nil {
-			return err
-		}
-	}
+	o.plain = o.plain || o.isPlain(patience)
 	if _, reader := o.file.read(); reader.run != "" || !o.plain {
 		return o.log.pass(len(shown), reader.end)
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
@@ -111,26 +112,79 @@ func TestAConfirmationCountsOnlyForItsOwnRun(t *testing.T) {
 		t.Errorf("beside the last run's reader: got %v, want a wait", err)
 	}
 	old.Close()
-	if _, r := second.register(); !r.Inherits || r.Missed {
-		t.Errorf("got %+v, want a run that inherits writes and has missed nothing", r)
+	if _, r := second.register(); !r.Inherits {
+		t.Errorf("got %+v, want a run that inherits writes", r)
 	}
 	second.kill()
 	wantPrinted(t, startPiped(t, path).log, math.MaxUint64, "k3 3")
 }
 
-func TestAReaderIsToldOfChangesThatPassedWithoutIt(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "state")
-	p := startPiped(t, path)
-	p.step(1)
-	p.read(100)
-	p.step(1)
-	for _, want := range []bool{true, false} {
-		p.kill()
-		p = startPiped(t, path)
-		c, r := p.register()
-		if c.Close(); r.Missed != want {
-			t.Errorf("got Missed %v, want %v", r.Missed, want)
-		}
+func TestAReaderStopsAtARunThatBeginsAfterChangesWhichItLacks(t *testing.T) {
+	for name, c := range map[string]struct {
+		remote, forgets bool
+		finished        uint64
+		want            *GapError
+	}{
+		"remote, and killed":           {remote: true, finished: 2, want: &GapError{Changed: 3, End: 3}},
+		"remote, and ended well":       {remote: true, finished: 3},
+		"remote, without its bookmark": {remote: true, forgets: true, finished: 3, want: &GapError{Changed: 3}},
+		"late, and killed":             {finished: 2, want: &GapError{Changed: 3, End: 3}},
+		"late, and ended well":         {finished: 3},
+		"late, without its bookmark":   {forgets: true, finished: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path, folder := filepath.Join(t.TempDir(), "state"), t.TempDir()
+			register := func(p *piped) (*Confirmer, *Registration, error) {
+				if c.remote {
+					p.offer.File += "-elsewhere"
+				}
+				confirmer := &Confirmer{Folder: folder}
+				r, err := confirmer.Register(t.Context(), p.offer)
+				return confirmer, r, err
+			}
+			p := startPiped(t, path)
+			p.step(1)
+			p.read(100)
+			p.step(1)
+			step(t, p.log) // A step without changes is no loss.
+			check(t, p.Print(math.MaxUint64, func(*Step, []client.Change) error { return nil }, func(*Step) error { return nil }))
+			confirmer, r, err := register(p)
+			check(t, err)
+			check(t, r.Confirm(c.finished))
+			if confirmer.Close(); c.forgets {
+				check(t, os.RemoveAll(folder))
+			}
+			for range 2 { // A second try is no way past the gap.
+				p.kill()
+				p = startPiped(t, path)
+				confirmer, _, err = register(p)
+				confirmer.Close()
+				if got, _ := errors.AsType[*GapError](err); !reflect.DeepEqual(got, c.want) || got == nil && err != nil {
+					t.Fatalf("got %v, want %v", err, c.want)
+				}
+			}
+		})
+	}
+}
+
+func TestRemoteReadersOfOneFeedTakeTurnsForEachCopy(t *testing.T) {
+	folder, offer := t.TempDir(), Offer{Run: "1", Feed: "a"}
+	holder, other := &Confirmer{Folder: folder}, &Confirmer{Folder: folder, Target: "other"}
+	for _, c := range []*Confirmer{holder, other} {
+		_, err := c.Register(t.Context(), offer)
+		check(t, err)
+		defer c.Close()
+	}
+	waiter := &Confirmer{Folder: folder, Waits: func() {
+		holder.Close()
+		later := &Confirmer{Folder: folder}
+		defer later.Close()
+		_, err := later.Register(t.Context(), Offer{Run: "3", Feed: "a"})
+		check(t, err)
+	}}
+	if _, err := waiter.Register(t.Context(), Offer{Run: "2", Feed: "a"}); !errors.Is(err, errOvertaken) {
+		t.Errorf("got %v, want it stopped", err)
 	}
 }
 
@@ -140,8 +194,10 @@ func TestAnOfferLeadsToNoOtherFile(t *testing.T) {
 	check(t, os.WriteFile(other, []byte("mine"), 0o600))
 	p.register()
 	for _, offer := range []Offer{{}, {File: other}, {File: other, Run: p.offer.Run}, {File: dir}, {File: other + "2"}, {File: p.offer.File, Run: "x"}, p.offer} {
-		if _, err := new(Confirmer).Register(t.Context(), offer); !errors.Is(err, ErrUnreachable) {
-			t.Errorf("%+v: got %v, want it refused", offer, err)
+		r, err := new(Confirmer).Register(t.Context(), offer)
+		check(t, err)
+		if check(t, r.Confirm(2)); !errors.Is(r.Unreachable, ErrUnreachable) {
+			t.Errorf("%+v: got %v, want it refused", offer, r.Unreachable)
 		}
 	}
 	if got := string(contents(t, other)); got != "mine" {
@@ -180,5 +236,26 @@ func TestAReaderThatALaterRunOvertakesStopsUnlessItHasTheLock(t *testing.T) {
 	}
 	if _, err := holder.Register(t.Context(), second.offer); err != nil {
 		t.Errorf("the reader of all the runs: %v", err)
+	}
+}
+
+// Behind tee, whichever import comes first confirms the steps, and in the next run that may be the other one.
+func TestAReaderDoesNotGoByAnothersConfirmations(t *testing.T) {
+	path, folder := filepath.Join(t.TempDir(), "state"), t.TempDir()
+	p := startPiped(t, path)
+	p.step(1)
+	for _, target := range []string{"quick", "killed"} {
+		c := &Confirmer{Folder: folder, Target: target}
+		r, err := c.Register(t.Context(), p.offer)
+		if check(t, err); target == "quick" {
+			check(t, r.Confirm(2))
+		}
+		c.Close()
+	}
+	p.kill()
+	c := &Confirmer{Folder: folder, Target: "killed"}
+	defer c.Close()
+	if _, err := c.Register(t.Context(), startPiped(t, path).offer); !errors.As(err, new(*GapError)) {
+		t.Errorf("got %v, want a gap", err)
 	}
 }

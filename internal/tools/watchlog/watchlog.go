@@ -72,6 +72,8 @@ type Log struct {
 	partChanges   int
 	stateBytes    int // of the whole state in the file
 	buffer        []byte
+	// passing, unless nil, is called before steps with changes count as printed. It gets the epoch of the last.
+	passing func(epoch uint64) error
 }
 
 // Open locks and reads the file at path, which need not exist. With an empty path nothing outlasts the Log.
@@ -274,6 +276,14 @@ func (l *Log) pass(n int, end uint64) error {
 	n = sort.Search(n, func(i int) bool { return l.unprinted[i].To.Epoch >= end })
 	if n == 0 {
 		return nil
+	}
+	for _, step := range slices.Backward(l.unprinted[:n]) {
+		if step.Changes > 0 && l.passing != nil {
+			if err := l.passing(step.To.Epoch); err != nil {
+				return err
+			}
+			break
+		}
 	}
 	l.marks.printed = l.unprinted[n-1].end + 1
 	l.unprinted, l.shown = slices.Delete(l.unprinted, 0, n), max(0, l.shown-n)
