@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardroot/shardroot/client"
@@ -164,6 +165,12 @@ func TestANamedEncodingIsDecodedExactly(t *testing.T) {
 		{charmap.Windows1252, "\ufeffkey,value\ncafé,1\n", `2:"café"="1"`},
 		{charmap.Windows1252, inUTF16("key,value\ncafé,1\n", unicode.LittleEndian, unicode.UseBOM), `2:"café"="1"`},
 		{charmap.Windows1252, "key,value\na,\x81\n", "bad line 2: it is not UTF-8"},
+		{charmap.Windows1252, "key,value\na,café\n", "stop line 2 is in UTF-8"},
+		{charmap.Windows1252, "key,value\n\ufeffkey,value\na,1\n", "stop line 2 is in UTF-8"},
+		{simplifiedchinese.GBK, "key,value\n\ufeffkey,value\na,1\n", "stop line 2 is in UTF-8"},
+		{simplifiedchinese.GBK, "key,value\na,\xc2\xb7\n", `2:"a"="路"`}, // Those bytes are UTF-8 too, by chance.
+		{charmap.Windows1252, "key,value\n" + inUTF16("key,value\n", unicode.LittleEndian, unicode.UseBOM), "stop a file in UTF-16 starts on line 2"},
+		{unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), inUTF16("key,value\nĊ,1\n", unicode.LittleEndian, unicode.IgnoreBOM), `2:"Ċ"="1"`},
 	} {
 		if got := readWith(c.input, Options{Encoding: c.encoding}); !strings.HasPrefix(got, c.want) {
 			t.Errorf("%q as %v: got %s, want %s", c.input, c.encoding, got, c.want)

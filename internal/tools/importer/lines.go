@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
@@ -39,7 +41,7 @@ func firstLine(r io.Reader, legacy encoding.Encoding) (in *lines, first []byte, 
 		if err != nil && !isEnd(err) {
 			return nil, nil, err
 		} else if string(start) != byteOrderMark {
-			in.r, in.legacy = bufio.NewReaderSize(legacy.NewDecoder().Reader(in.r), readBufferBytes), true
+			in.decodeAs(legacy)
 		}
 	}
 	if in.byCR, err = endsWithCRAlone(in.r); err != nil {
@@ -87,9 +89,11 @@ type lines struct {
 	line   []byte
 	end    string // of the line: LF, CRLF, or at the end of the input CR or nothing. With byCR, LF stands for CR.
 	byCR   bool   // lines end with CR alone, as on old Macs
-	legacy bool   // the text was in another encoding than Unicode's
-	again  bool
-	err    error
+	legacy bool   // the text is in an encoding that was named
+	// lineCoding is that encoding, unless r has decoded it already.
+	lineCoding encoding.Encoding
+	again      bool
+	err        error
 }
 
 func (l *lines) unread() { l.again = true }
@@ -140,9 +144,6 @@ func (l *lines) read() error {
 	if l.byCR {
 		l.dropLF()
 	}
-	if l.legacy { // Its decoder gives U+FFFD for what is no character, and no record may have that in its place.
-		l.line = bytes.ReplaceAll(l.line, []byte("\ufffd"), []byte{0xff})
-	}
 	if l.number == 1 {
 		l.line = bytes.TrimPrefix(l.line, []byte(byteOrderMark))
 	} else if userfile.StartsUTF16(l.line) {
@@ -150,7 +151,34 @@ func (l *lines) read() error {
 		l.err = fmt.Errorf("a file in UTF-16 starts on line %d; import it by itself", l.number)
 		return l.err
 	}
-	return nil
+	return l.decode()
+}
+
+// decodeAs has the text read in a named encoding. Each line is decoded by itself, unless the encoding spells LF otherwise.
+func (l *lines) decodeAs(named encoding.Encoding) {
+	l.legacy = true
+	if lf, _ := named.NewEncoder().String("\n"); lf == "\n" {
+		l.lineCoding = named
+	} else {
+		l.r = bufio.NewReaderSize(named.NewDecoder().Reader(l.r), readBufferBytes)
+	}
+}
+
+// decode turns the line into UTF-8. It ends the input at one that is so already, as in a file that was joined from several.
+func (l *lines) decode() (err error) {
+	if l.lineCoding != nil {
+		// In other encodings an ordinary word can pass for UTF-8 by chance, so there only a mark counts.
+		distinct := l.lineCoding == charmap.Windows1252
+		if bytes.HasPrefix(l.line, []byte(byteOrderMark)) || distinct && utf8.Valid(l.line) && utf8.RuneCount(l.line) < len(l.line) {
+			l.err = fmt.Errorf("line %d is in UTF-8, which --encoding would garble; leave that out, or give the lines of each encoding a file of their own", l.number)
+			return l.err
+		}
+		l.line, err = l.lineCoding.NewDecoder().Bytes(l.line)
+	}
+	if l.legacy { // Its decoder gives U+FFFD for what is no character, and no record may have that in its place.
+		l.line = bytes.ReplaceAll(l.line, []byte("\ufffd"), []byte{0xff})
+	}
+	return err
 }
 
 // dropLF lets a CRLF, or an LF at the end of the input, pass for a line end among CRs. Editors add those.
