@@ -34,7 +34,7 @@ var (
 type strictValue struct {
 	pflag.Value
 	mayBeEmpty, mayRepeat bool
-	isPath                bool
+	checkPath             func(string) error
 	given                 *string
 }
 
@@ -44,7 +44,7 @@ func (v *strictValue) Set(text string) error {
 	if text == "" && !v.mayBeEmpty {
 		return errors.New("it is empty")
 	}
-	if err := checkLocal(text); v.isPath && err != nil {
+	if err := v.checkPath(text); err != nil {
 		return err
 	}
 	// A padded number, as from a folder's name, is not octal.
@@ -67,7 +67,7 @@ func makeStrict(cmd *cobra.Command) {
 	wrap := func(f *pflag.Flag) {
 		if _, isList := f.Value.(pflag.SliceValue); !isList {
 			mayRepeat := f.Name == "config" || f.Name == "port" || slices.Contains(tunedCommands, cmd.Name()) && f.Name != "key"
-			f.Value = &strictValue{Value: f.Value, mayBeEmpty: slices.Contains(mayBeEmpty, f.Name), mayRepeat: mayRepeat, isPath: takesPath(f)}
+			f.Value = &strictValue{Value: f.Value, mayBeEmpty: slices.Contains(mayBeEmpty, f.Name), mayRepeat: mayRepeat, checkPath: checkPathFlag(f)}
 			if f.DefValue == "0s" {
 				f.DefValue = "0" // Help leaves out a default of zero.
 			}

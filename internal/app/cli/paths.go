@@ -14,22 +14,33 @@ import (
 var (
 	// remoteName matches s3://bucket/name, host:/path and user@host:path.
 	remoteName = regexp.MustCompile(`^([A-Za-z0-9][\w.+-]*:/|[\w.+-]+@[\w.-]+:)`)
+	// remoteFolder also matches host:path, [::1]:/path and \\host\share. A file may well have such a name, if it is called after a key.
+	remoteFolder = regexp.MustCompile(`^([^/]*:|\\\\)`)
+	// timeOfDay matches the colons in a folder that is named after a time.
+	timeOfDay = regexp.MustCompile(`(^|[^\d.])\d\d?(:\d\d)+($|\D)`)
 	// pathFirst matches the usage of a command whose first argument is a path.
 	pathFirst = regexp.MustCompile(`^\S+ (FOLDER|FILE|DIR)\b`)
 )
 
-func checkLocal(path string) error {
-	if remoteName.MatchString(path) {
+func checkLocal(path string, isFolder bool) error {
+	// Twice, since a time's zone begins with the character that ends it.
+	untimed := timeOfDay.ReplaceAllString(timeOfDay.ReplaceAllString(path, "$1$3"), "$1$3")
+	if remoteName.MatchString(path) || isFolder && remoteFolder.MatchString(untimed) {
 		return fmt.Errorf("%q names a remote place, and only paths on this machine are supported; "+
 			"use a local or mounted one, or if it is one, put ./ before it", path)
 	}
 	return nil
 }
 
-// takesPath goes by the name that a flag's help gives its value.
-func takesPath(f *pflag.Flag) bool {
+// checkPathFlag goes by the name that a flag's help gives its value.
+func checkPathFlag(f *pflag.Flag) func(value string) error {
 	name, _ := pflag.UnquoteUsage(f)
-	return name == "file" || name == "folder"
+	return func(value string) error {
+		if name != "file" && name != "folder" {
+			return nil
+		}
+		return checkLocal(value, name == "folder")
+	}
 }
 
 // checkPathArgument has cmd refuse a remote name for its first argument, if that is a path.
@@ -41,6 +52,6 @@ func checkPathArgument(cmd *cobra.Command) {
 		if len(args) == 0 {
 			return nil
 		}
-		return checkLocal(args[0])
+		return checkLocal(args[0], pathFirst.FindStringSubmatch(cmd.Use)[1] != "FILE")
 	})
 }

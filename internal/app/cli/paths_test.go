@@ -20,11 +20,19 @@ func TestARemoteNameIsNoPath(t *testing.T) {
 			}
 		}
 	}
+	for _, name := range []string{"vault:backups/monday", "remote:bucket", "nas01:2027", "nas:", "[2001:db8::1]:/b", "sftp:me@vault:/b", `\\nas\share`} {
+		for _, args := range [][]string{{"export", name}, {"init", "--dir", name, "a", "b", "c"}} {
+			var out strings.Builder
+			if code := Main(args, strings.NewReader(""), &out, &out); code != exitUsage || !strings.Contains(out.String(), "names a remote place") {
+				t.Errorf("%v: got %d %q, want a refusal of the name", args, code, out.String())
+			}
+		}
+	}
 	if made, err := os.ReadDir("."); err != nil || len(made) > 0 {
 		t.Errorf("the commands left %v (%v)", made, err)
 	}
-	for _, path := range []string{"./s3://backups", "/mnt/a:/b", "2027-01-10T01:00:00", "2027-01-10T01:00:00/parts", "me@home/backups", "-"} {
-		if err := checkLocal(path); err != nil {
+	for _, path := range []string{"./s3://backups", "/mnt/a:/b", "2027-01-10T01:00:00", "2027-01-10T01:00:00/parts", "2027-01-10T01:00:00+01:00", "backup-03:00/a", "backups/a:b", "me@home/backups", "-"} {
+		if err := checkLocal(path, true); err != nil {
 			t.Error(err)
 		}
 	}
