@@ -292,7 +292,7 @@ export class Connection {
         }
         const bytes = await readBody(response, response.status === 200 ? MAX_BYTES[path] : MAX_REFUSAL_BYTES, heard);
         if (response.status !== 200) throw refusal(response, textOf(bytes ?? EMPTY));
-        must(bytes !== undefined, "the reply is too large");
+        if (bytes === undefined) throw new ProxyError(200, 0, "the reply is too large"); // A page with its pictures inside can be.
         const recognized = isDecoded(response) ? recognize(bytes) : undefined;
         if (recognized === undefined) throw proxyError(response);
         call.throttle?.noteServed(true);

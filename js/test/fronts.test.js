@@ -32,6 +32,16 @@ test("a crowd of reads ends at the rate that a front allows", async (t) => {
   assert.ok(passed >= 100 && refused <= 3 * passed, `the front served ${passed} requests and refused ${refused}`);
 });
 
+test("a page that is larger than any answer is no forgery", async (t) => {
+  simulate(t);
+  const front = await serve(() => ({ headers: { "Content-Type": "text/html" }, body: Buffer.alloc(5 << 20, "<p>") }));
+  t.after(front.close);
+  let lies = 0;
+  const client = await Client.create({ registryKey: new TestLog().registryKey, front: front.url, onBadAnswer: () => lies++ });
+  await assert.rejects(client.root(), ({ failures: [{ error }] }) => error.name === "ProxyError");
+  assert.equal(lies, 0);
+});
+
 test("a referral is followed to an address that is public or of a seed's kind", async (t) => {
   const { registryKey } = new TestLog();
   let [seed, named, asked] = [];

@@ -17,6 +17,9 @@ func readWhole(reply *http.Response, mostBytes int64, arriving func(time.Duratio
 	body, err := readBody(reply, mostBytes, arriving)
 	if err == nil {
 		body, err = decode(body, reply.Header.Get("Content-Encoding"), mostBytes)
+		if reply.StatusCode != http.StatusOK {
+			err = nil // Its status and headers still count, as a proxy's wish for a wait does.
+		}
 	}
 	return Reply{Status: reply.StatusCode, Header: reply.Header, Body: body}, err
 }
