@@ -76,6 +76,8 @@ func TestASoleArchiveLosesNothingWithAFileThatHasNoRecords(t *testing.T) {
 		"an empty manifest":  func(m *member) { m.rewrite("MANIFEST", cutTo(0)) },
 		"half a manifest":    func(m *member) { m.rewrite("MANIFEST", cutTo(50)) },
 		"most of a manifest": func(m *member) { m.rewrite("MANIFEST", cutTo(99)) },
+		"a bit at its start": func(m *member) { m.rewrite("MANIFEST", flipAt(1)) },
+		"a bit within it":    func(m *member) { m.rewrite("MANIFEST", flipAt(50)) },
 		"a byte at the manifest's end": func(m *member) {
 			m.rewrite("MANIFEST", func(data []byte) []byte {
 				if len(data) > 0 {

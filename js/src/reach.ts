@@ -21,6 +21,9 @@ const RANGES: Record<AddressKind, string[]> = {
 /** The first 96 bits of an IPv4 address within IPv6, and of one that a gateway translates. */
 const [MAPPED, TRANSLATED] = [0xffffn, 0x64ff9bn << 64n];
 
+/** What a machine's own name resolves to on Debian and Ubuntu. It leads to no more than the machine's private address does. */
+const OWN_NAME = "127.0.1.1";
+
 const isIPv4 = (host: string) => /^\d+(\.\d+){3}$/.test(host);
 
 /** Returns the 128 bits of an address, or nothing for a name. */
@@ -70,9 +73,10 @@ export class Reach {
   /** A name passes. Node.js then checks each of its addresses as it connects, and a browser has rules of its own. */
   readonly check: Guard = async (host) => {
     const kind = kindOf(host);
-    if (this.kinds.has(kind)) return;
+    const isAllowed = () => this.kinds.has(kind) || (host === OWN_NAME && this.kinds.has("private"));
+    if (isAllowed()) return;
     // One seed's answer is enough, though another may never get one.
-    await Promise.any(this.lookUpSeeds().map((lookup) => lookup.then(() => (this.kinds.has(kind) ? undefined : Promise.reject(new Error()))))).catch(() => {
+    await Promise.any(this.lookUpSeeds().map((lookup) => lookup.then(() => (isAllowed() ? undefined : Promise.reject(new Error()))))).catch(() => {
       throw new Error(`${host} is a ${kind ?? ""} address and no seed has one; allowAddresses, or a config's allow_addresses, can allow it`);
     });
   };

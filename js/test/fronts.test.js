@@ -62,6 +62,8 @@ test("a referral is followed to an address that is public or of a seed's kind", 
       }
       if (kind !== "public") assert.ok(await isAsked({ allowAddresses: [kind] }));
     }
+    named = originOf("127.0.1.1", 2); // It stands for the machine's own name.
+    assert.equal(await isAsked(), seedKind === "private" || seedKind === "loopback", `from ${seed} to ${named}`);
   }
 });
 

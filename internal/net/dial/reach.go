@@ -133,17 +133,23 @@ func (r *Reach) Trust(host string) {
 	}
 }
 
-func (r *Reach) allows(kind Kind) bool { return Kind(r.kinds.Load())&kind == kind }
+// ownName is what a machine's own name resolves to on Debian and Ubuntu. It leads to no server that listens
+// only on 127.0.0.1, and so to no more than the machine's private address does.
+var ownName = netip.MustParseAddr("127.0.1.1")
+
+func (r *Reach) allows(ip netip.Addr) bool {
+	kinds, kind := Kind(r.kinds.Load()), KindOf(ip)
+	return kinds&kind == kind || ip.Unmap() == ownName && kinds&Private != 0
+}
 
 // Check is a Guard.
 func (r *Reach) Check(ctx context.Context, ip netip.Addr) error {
-	kind := KindOf(ip)
-	if r.allows(kind) {
+	if r.allows(ip) {
 		return nil
 	}
 	// One name's answer is enough, though another may never get one.
 	const pollGap = 5 * time.Millisecond
-	for ended, over := r.lookUpNames(), false; !over && !r.allows(kind); {
+	for ended, over := r.lookUpNames(), false; !over && !r.allows(ip); {
 		select {
 		case <-ended:
 			over = true
@@ -152,10 +158,10 @@ func (r *Reach) Check(ctx context.Context, ip netip.Addr) error {
 			return ctx.Err()
 		}
 	}
-	if r.allows(kind) {
+	if r.allows(ip) {
 		return nil
 	}
-	return fmt.Errorf("%v is a %v address and no seed has one, so it is not asked; the config's allow_addresses can allow it", ip, kind)
+	return fmt.Errorf("%v is a %v address and no seed has one, so it is not asked; the config's allow_addresses can allow it", ip, KindOf(ip))
 }
 
 // lookUpNames starts or joins a lookup of the trusted names, and returns what is closed at its end.

@@ -55,6 +55,16 @@ func TestAnAddressIsDialledIfItIsPublicOrOfASeedsKind(t *testing.T) {
 	}
 }
 
+func TestAClientOnAPrivateMachineReachesItByItsOwnName(t *testing.T) {
+	for seed, want := range map[string]bool{"10.0.0.1": true, "127.0.0.1": true, "203.0.113.7": false} {
+		r := new(dial.Reach)
+		r.Trust(seed)
+		if got := dialled(t, r, nil, "127.0.1.1:1") != nil; got != want {
+			t.Errorf("with the seed %s, it is dialled: %v", seed, got)
+		}
+	}
+}
+
 func TestOnlyTheAllowedAddressesOfANameAreDialled(t *testing.T) {
 	w := newWorld(t, "10.0.0.1", "203.0.113.7", "127.0.0.1")
 	if got, want := dialled(t, new(dial.Reach), w.Resolver, w.address), []string{"203.0.113.7" + w.port}; !slices.Equal(got, want) {
