@@ -218,3 +218,19 @@ Another than their authors compared these with 3a833e14.
 | Four tests with less patience, in both clients | An objection is now retried | Left. They assert the same results |
 | `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed` | It was expected to fail, and now runs on real nodes | Stricter |
 | `TestR7FalseIDsAreNotTaken`, and two tests of ids that moved | New types | As strict |
+
+## Tests of the store and of damaged volumes that changed since 3a833e14
+
+A tester (a model) who wrote none of these changes compared each with its old form.
+
+| Tests | Verdict |
+|---|---|
+| The manifest's cases in `TestDamageThatLooksLikeATornTailIsReportedAndKept`, `TestDamageIsRefusedAndReplaced` and `TestOnlyAFaultThatMayPassMakesOthersWaitForAVolume` | Rightly changed. They required a loss that no longer happens. `TestASoleArchiveLosesNothingWithAFileThatHasNoRecords` has their old faults, and allows no loss |
+| `TestAnyOneBitOfAManifestIsMended` | Rightly deleted with its function. Its successor had no flipped bit within a manifest, and now has two |
+| Three tests that plant wrong rows in the store | As strict. They plant the same rows, and only skip the store's `catchUp` afterwards |
+| Three tests of the value cache | The same sizes and limits. One now bounds the cache's own bytes, where it bounded those of an otherwise empty store |
+| `FuzzPageLists` | As strict. It calls the parser itself, and no longer through a store |
+| `FuzzStateDiff` | **Slightly eased, and not restored.** It makes the same checks and encodes both page lists, but no longer builds the trace of a version edit from the fuzzed state |
+| The safeguard "checking values after files were given up" | It is still caught |
+
+Dividing the store removed no test, by name.
