@@ -59,7 +59,7 @@ Halved epochs still cross the seam: the book of offers decides to halve, and the
 ## Showing that behaviour did not change
 
 The simulation hashes every message with its time. A build overlay printed that hash for each world of the sealer's tests and of nineteen tests of the simulation, the seeds among them.
-Each landing was compared with its own base: 488 to 525 worlds, with no difference. Only messages are hashed, so the comparison says nothing of log lines, or of addresses given to the transport.
+Each step was compared with its own base: 488 to 525 worlds, with no difference. Only messages are hashed, so the comparison says nothing of log lines, or of addresses given to the transport.
 
 - **The first comparison differed in 489 of 492 worlds.** The tests' opening key has fresh secrets in each process, so a trace repeats only inside one. The overlay now fixes the secrets.
 - **Three worlds with archives still differed.** That test differs between two runs of the same code, and was left out.

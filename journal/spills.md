@@ -6,7 +6,7 @@ A dense write cost 6.8 KB on the disks of its three replicas, and 8 to 9 in long
 On one replica the WAL takes about 300 bytes, the store's log 274 and its steps 70. The rest is folds.
 
 If a share p of the records may be pending, each table is folded when it has 2p, and a row costs 300 × (1/2p + 0.75) bytes. So 4.5 KB needs p over a quarter, where it was a fourteenth.
-The design note proposed just to raise p. But a pending row takes 91 bytes of memory, so a quarter is 19 bytes a record. With [led heads resident](resident-heads.md), a budget of 64 leaves about 4.
+The first plan was just to raise p. But a pending row takes 91 bytes of memory, so a quarter is 19 bytes a record. With [led heads resident](resident-heads.md), a budget of 64 leaves about 4.
 **The two steps wanted the same memory.**
 
 ## Options
@@ -76,7 +76,7 @@ Two runs of the new build missed the acknowledgement's limit, which the release'
 
 ## Values' offsets
 
-A proof whose head was in memory read its whole block, 27 KB, for one value. The design note would have kept offsets in the heads, but each fold moves them, and the cache knows nothing of tables.
+A proof whose head was in memory read its whole block, 27 KB, for one value. The first plan would have kept offsets in the heads, but each fold moves them, and the cache knows nothing of tables.
 Instead a table keeps two bytes of each value's hash and two of its length, made from heads that are read or written anyway. The result is a guess, which the hash checks. A spilled row takes twelve bytes.
 
 ## Wrong guesses

@@ -7,7 +7,7 @@ Found by: the authors, by reading
 
 **How it shows.** No node proves a shard at an epoch whose notice reached none of its members. After a power cut, the last half minute's openings and hashes of the root log were missing too. All is well once a sealer is back.
 
-**Cause.** Only the sealers have such a notice, [as the design notes](../reads-without-sealers.md#what-remains). Nodes wrote the openings and hashes, but as a cache that they never synced.
+**Cause.** Only the sealers have such a notice, [as the design says](../reads-without-sealers.md#what-remains). Nodes wrote the openings and hashes, but as a cache that they never synced.
 
 **What is fixed.** Those files are now synced as they are written, which is normally within a second of the notice. The newest notice is in the WAL.
 

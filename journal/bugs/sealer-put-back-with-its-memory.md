@@ -24,4 +24,4 @@ To A and C this is the same as a pause of A and the death of B, which they must 
 **Test.** `TestSealersThatArePutBackAndCommitPastTheTrueMarkSignNothingAgain`.
 
 **Cost.** Format 5: a field in marks, in keepers' answers and in their file. It is one byte while each entry is kept before the next is committed, and at most 2 KB. One round with the keepers
-now keeps at most 64 entries. Speed was not measured. Until a registry is finalized its keepers get no trails, and the race remains.
+now keeps at most 64 entries. Speed was not measured.
