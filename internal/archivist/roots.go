@@ -15,7 +15,7 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file decides which epoch answers a read, and serves roots. Its methods and those of prove.go are an api.Prover.
+// This file decides which epoch answers a read, and serves roots. Its methods and those of reads.go are an api.Prover.
 
 // A read of an epoch that is about to be stored waits for it, for an epoch interval at most.
 const storedPoll = 20 * time.Millisecond

@@ -55,11 +55,11 @@ func TestFoldersOfReleaseB9282241OpenWhole(t *testing.T) {
 			start("on a full disk")
 			disk.sizeBytes.Store(1 << 30)
 			for range 5 {
-				_, err := start("between folds").Tidy()
+				_, err := start("between compactions").Tidy()
 				check(t, err)
 			}
-			tidy(t, start("before the last folds"))
-			logs, s := filesOf(t, disk, rows.LogSuffix), start("after the folds")
+			tidy(t, start("before the last compactions"))
+			logs, s := filesOf(t, disk, rows.LogSuffix), start("after the compactions")
 			for v, i := s.Empty(7, nil, nil), 0; len(logs) > 0; i++ {
 				v = seal(t, s, v, puts(0, 50, []byte{byte(i)}))
 				s.Prune(7, v.Seq(), nil)

@@ -29,7 +29,7 @@ const (
 //
 //	'f'                                    -> the format version, and the registry's id
 //	'r', escaped key, 00 01, ^seq (8)      -> the value's hash and the value, or nothing if deleted
-//	's', shard (4), seq (8)                -> an oldStep
+//	's', shard (4), seq (8)                -> an oldEdit
 //
 // Numbers are big-endian, and escaping turns each 00 into 00 ff. Record rows do not
 // name their shard, so the halves of a split share those from before it.

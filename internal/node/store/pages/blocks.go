@@ -9,7 +9,7 @@ import (
 
 // This file keeps the entries of cached pages in an arena, outside Go's heap.
 //
-// A block belongs to one slot's cached page. Its bytes may be used only by whoever holds that shardCache's mu or
+// A block belongs to one slot's cached page. Its bytes may be used only by whoever holds that ShardCache's mu or
 // applying. An Apply works on them without mu, so a block that leaves the cache meanwhile is freed when it ends.
 // Pages that are too large for the arena stay in the heap.
 

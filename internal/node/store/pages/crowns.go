@@ -10,7 +10,7 @@ import (
 // A crownTable has the crowns of a shard whose pages are mostly cached. They lie in one piece, since
 // the collector waits for memory once for each object. A crown names its page's digest, so none is ever taken out.
 //
-// The shardCache's mu guards the table. Only the holder of applying changes a crown, so it alone may read one without mu.
+// The ShardCache's mu guards the table. Only the holder of applying changes a crown, so it alone may read one without mu.
 type crownTable struct {
 	keepsCrowns bool
 	crowns      []page.Crown // by slot

@@ -150,7 +150,7 @@ func (s *pageCache) shard(shard uint32) *ShardCache {
 }
 
 // evict brings the cache back within its budget, lowest rank first and then by the clock rule: a cached
-// page that was used since the hand passed gets another round. No shardCache's mu may be held.
+// page that was used since the hand passed gets another round. No ShardCache's mu may be held.
 func (s *pageCache) evict() {
 	limitBytes := s.LimitBytes.Load()
 	if s.Bytes() <= limitBytes || s.Pages.Load() <= s.leastBytes() || !s.evicting.TryLock() {
