@@ -4,17 +4,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/node/nodetest"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/machine/machinetest"
 )
 
 const strainInterval = 2 * time.Second
 
 // overfull returns a tight node whose main round has just begun, with more writes than that has time for.
 // So many jobs compute its batches.
-func overfull(jobs int) (*Strain, *nodetest.Env) {
-	env := &nodetest.Env{CoreCount: 1}
+func overfull(jobs int) (*Strain, *machinetest.Env) {
+	env := &machinetest.Env{CoreCount: 1}
 	s, rounds := NewStrain(env, strainInterval), pace.NewRounds[int](pace.NewSpeed(strainInterval, 1))
 	s.tight = true
 	env.Woken = func() {
@@ -70,7 +70,7 @@ func TestBatchesYieldToReadsUntilTheyAreOverdue(t *testing.T) {
 		{Sign{Delay: 2 * strainInterval}, false, machine.Pressing, true},
 		{Sign{MachinePercent: fullPercent, Writing: true}, false, machine.Bulk, true},
 	} {
-		s := NewStrain(&nodetest.Env{CoreCount: 1}, strainInterval)
+		s := NewStrain(&machinetest.Env{CoreCount: 1}, strainInterval)
 		if rations := s.Review(test.sign) > 0; rations != test.rations || s.BatchClass(test.repairing) != test.want {
 			t.Errorf("%+v: got class %d; cold reads are rationed: %v", test, s.BatchClass(test.repairing), rations)
 		}
@@ -78,7 +78,7 @@ func TestBatchesYieldToReadsUntilTheyAreOverdue(t *testing.T) {
 }
 
 func TestTheMeterCountsOnlyJobsThatCompute(t *testing.T) {
-	env := &nodetest.Env{CoreCount: 2}
+	env := &machinetest.Env{CoreCount: 2}
 	m := NewMeter(env, nil, nil)
 	m.Go(machine.Bulk, func() {}, nil)
 	m.Go(machine.Urgent, func() {}, nil)

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/nodetest"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine/machinetest"
 )
 
 // A fakeStore is sure of shard 0. The past of shard 1 takes at most 1,000 bytes, of which a pin keeps all but 300.
@@ -28,7 +28,7 @@ func (*fakeStore) GainBytes(garbageBytes int64) int64 { return garbageBytes }
 func (*fakeStore) SpareEditBytes() int64              { return 99 }
 
 func TestAMeterReportsOnlyWhatItHasMeasured(t *testing.T) {
-	env, s := new(nodetest.Env), new(fakeStore)
+	env, s := new(machinetest.Env), new(fakeStore)
 	m := NewMeter(env, s, func(wire.Epochs) int64 { return 10 })
 	report := func(marginBytes int64, pins ...uint64) *wire.HoldCost {
 		defer env.Run()

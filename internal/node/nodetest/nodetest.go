@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/session"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine/machinetest"
 )
 
 // The node under test, and its registry.
@@ -30,7 +31,7 @@ var Params = scheme.Params{Shape: scheme.Shape{Top: []int{8}, Lower: []int{16, 1
 
 // A Node has what every part is built on.
 type Node struct {
-	*Env
+	*machinetest.Env
 	FS       *vfs.MemFS
 	Store    *store.Store
 	Session  *session.Session
@@ -50,7 +51,7 @@ type Node struct {
 
 // New returns a node that has no shards, and has had no notice.
 func New(t testing.TB) *Node {
-	n := &Node{Env: &Env{Time: time.Minute, CoreCount: 1}, FS: vfs.NewMem()}
+	n := &Node{Env: &machinetest.Env{Time: time.Minute, CoreCount: 1}, FS: vfs.NewMem()}
 	var err error
 	if n.Store, err = store.Open(n.FS, "pages", store.Options{Params: Params, PageRecords: 4}); err != nil {
 		t.Fatal(err)

@@ -58,9 +58,9 @@ func (s *sealer) work() {
 	for range 4 {
 		s.env.Time += time.Second
 		s.Backfill([]wire.Peer{wire.Sealer(9)})
-		s.env.RunJobs()
+		s.env.Run()
 		s.Write(idleLog{}, nil, false)
-		s.env.RunJobs()
+		s.env.Run()
 	}
 }
 

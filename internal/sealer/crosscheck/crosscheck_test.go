@@ -32,13 +32,13 @@ func TestOnlyAGoodRootBeyondTheLogStopsALeaderAndNeverAFollower(t *testing.T) {
 		forged := slices.Clone(good)
 		forged[i] ^= 1
 		c.Take(forged)
-		env.RunJobs()
+		env.Run()
 	}
 	if c.Beyond(0) {
 		t.Fatal("a forged root bars the log")
 	}
 	c.Take(good)
-	if env.RunJobs(); !c.Beyond(0) || c.Beyond(1) || c.Tick(0, false) == nil {
+	if env.Run(); !c.Beyond(0) || c.Beyond(1) || c.Tick(0, false) == nil {
 		t.Fatal("a good root does not bar just the log that lacks it, with a warning to the others")
 	}
 	for _, leading := range []bool{false, true} {
@@ -57,7 +57,7 @@ func TestASealerStopsOnceItsLogGivesAShownEpochAnotherRoot(t *testing.T) {
 	c, env := checker(r, recent)
 	head := r.Seal().Head
 	c.Take(r.SignedRoot(t, &head))
-	env.RunJobs()
+	env.Run()
 	recent[1] = &head
 	if c.Tick(1, false); env.Failure != nil {
 		t.Fatalf("the same root ends it with %v", env.Failure)

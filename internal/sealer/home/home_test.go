@@ -34,7 +34,7 @@ func newScene(t *testing.T) *scene {
 // sent lets the Home work, and returns who was sent each message of one type.
 func sent[M wire.Message](s *scene) (to []wire.Peer) {
 	s.Notify()
-	s.env.RunJobs()
+	s.env.Run()
 	for _, m := range s.env.TakeSent() {
 		if _, ok := m.Message.(M); ok {
 			to = append(to, m.To)

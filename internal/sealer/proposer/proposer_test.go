@@ -75,7 +75,7 @@ func (s *scene) tick(due cadence.Kind) *ledger.Seal {
 	if s.due, s.entries = due, nil; s.p.Flush() {
 		s.p.Pace()
 	}
-	if s.RunJobs(); len(s.entries) == 0 {
+	if s.Run(); len(s.entries) == 0 {
 		return nil
 	}
 	return s.entries[0].Seal

@@ -28,11 +28,11 @@ func TestAnEpochIsShownOnceAndOnlyWhenBuiltAndSigned(t *testing.T) {
 	b.Build(first, func() {})
 	b.Sealed(r.Seal(), false)
 	b.Sealed(r.Seal(), true)
-	if env.RunJobs(); b.Show(signedUpTo(3)) != nil {
+	if env.Run(); b.Show(signedUpTo(3)) != nil {
 		t.Fatal("a start shows an epoch that is not its newest")
 	}
 	b.Build(first, func() {})
-	if env.RunJobs(); b.Show(signedUpTo(2)) != nil {
+	if env.Run(); b.Show(signedUpTo(2)) != nil {
 		t.Fatal("it shows an epoch that is not signed")
 	}
 	e := b.Show(signedUpTo(3))
@@ -50,7 +50,7 @@ func TestShardsThatDoNotAddUpToTheRootEndTheSealer(t *testing.T) {
 	state.Sum = r.Commitments[0].Data
 	b.Sealed(state, false)
 	b.Build(first, func() { t.Error("the epoch counts as built") })
-	if env.RunJobs(); env.Failure == nil {
+	if env.Run(); env.Failure == nil {
 		t.Error("the sealer goes on")
 	}
 }

@@ -24,7 +24,7 @@ func Seal(tb testing.TB, r *ledgertest.Registry) *view.Epoch {
 	b := view.NewBuilder(env, r.Setup.Params, r.Setup.Manifest.DeedKeys)
 	b.Sealed(state, false)
 	b.Build(func(*ledger.State) []uint32 { return nil }, func() {})
-	if env.RunJobs(); env.Failure != nil {
+	if env.Run(); env.Failure != nil {
 		tb.Fatal(env.Failure)
 	}
 	return b.Show(signedRoot(r.SignedRoot(tb, &state.Head)))
