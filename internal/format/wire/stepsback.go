@@ -4,7 +4,7 @@ import "github.com/shardroot/shardroot/internal/format/codec"
 
 func init() { register(155, &StepsBackRequest{}, &StepsBack{}) }
 
-// A StepsBackRequest asks a sealer for StepsBack. It is of format 5.
+// A StepsBackRequest asks a sealer for StepsBack, which only clients of release 3a833e14 need.
 type StepsBackRequest struct {
 	// Through, unless zero, asks for the list up to that epoch, with only the sealer's own signature.
 	Through uint64
