@@ -7,7 +7,8 @@
 import type { Agent, ClientRequestArgs, IncomingMessage } from "node:http";
 import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
-import { canLookUp, lookUp } from "./lookup.js";
+import { canLookUp } from "./lookup.js";
+import { find } from "./names.js";
 import type { Head } from "./proxies.js";
 import { type Guard, guarded } from "./reach.js";
 
@@ -19,7 +20,7 @@ const IDLE_MS = 4000;
 export const USER_AGENT = "shardroot";
 
 /** Returns a connection to the first of the addresses that accepts one, before signal aborts. */
-export function connectFirst(addresses: readonly string[], port: number, signal: AbortSignal): Promise<Socket> {
+function connectFirst(addresses: readonly string[], port: number, signal: AbortSignal): Promise<Socket> {
   signal.throwIfAborted();
   return new Promise((resolve, reject) => {
     const sockets: Socket[] = [];
@@ -50,6 +51,15 @@ export function connectFirst(addresses: readonly string[], port: number, signal:
   });
 }
 
+/** Returns a connection to an address of the host that the guard allows. `begin` is called after the lookup, and returns what limits the rest. */
+export async function connectTo({ host, port }: ClientRequestArgs, guard: Guard, begin: () => AbortSignal): Promise<Socket> {
+  const { addresses, connected } = await find(host ?? "localhost");
+  const socket = await connectFirst(await guarded(addresses, guard), Number(port), begin());
+  connected?.(socket);
+  if (socket.destroyed) throw new Error(`${host ?? ""} has just changed its address`);
+  return socket;
+}
+
 /** No guard is given a connection that another has allowed. */
 const agentsByGuard = new WeakMap<Guard, Map<string, Agent>>();
 const allowAll: Guard = () => Promise.resolve();
@@ -62,9 +72,7 @@ function agentOf(protocol: "node:http" | "node:https", guard = allowAll): Agent 
   const agent = new (process.getBuiltinModule(protocol).Agent)({ keepAlive: true, timeout: IDLE_MS });
   const secure = agent.createConnection.bind(agent);
   agent.createConnection = (options: ClientRequestArgs & { until?: AbortSignal }, done) => {
-    lookUp(options.host ?? "localhost")
-      .then((addresses) => guarded(addresses, guard))
-      .then((addresses) => connectFirst(addresses, Number(options.port), options.until ?? AbortSignal.timeout(HANDSHAKE_TIMEOUT_MS)))
+    connectTo(options, guard, () => options.until ?? AbortSignal.timeout(HANDSHAKE_TIMEOUT_MS))
       .then((socket) => (protocol === "node:https" ? (secure({ ...options, socket } as ClientRequestArgs) as Duplex) : socket))
       .then((stream) => done?.(null, stream), done as (error: unknown) => void);
     return undefined;

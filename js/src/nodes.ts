@@ -4,6 +4,7 @@ import { onAbort } from "./abort.js";
 import { Distances } from "./distances.js";
 import { type Failure, ForkError, type NamedNode, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
 import { type Call, Connection, ping } from "./http.js";
+import { expectHost, isUnresolved } from "./names.js";
 import { isLasting, pushesBack } from "./proxies.js";
 import { type AddressKind, Reach } from "./reach.js";
 import { type Rivalry, Rivals } from "./rivals.js";
@@ -104,6 +105,7 @@ export class Nodes {
       return url.origin + url.pathname.replace(/\/+$/, "");
     });
     if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node, or a front");
+    for (const seed of this.seeds) expectHost(new URL(seed).origin);
     this.traffic = new Traffic(this.timeoutMs, Boolean(options.front));
     this.throttle = options.front ? new Throttle(this.timeoutMs) : undefined;
     // Only writes go around a front, to nodes that need no public address. They send nothing until TLS has shown a node.
@@ -265,6 +267,7 @@ export class Nodes {
     // A node is asked once. What it named counts again in a later seed's turn, which an earlier one thus cannot use up.
     const named = new Map<string, string[]>();
     const spent = new Set<string>();
+    const forwarders = new Set<string>();
     let repeated = false;
     const needless = (url: string) => {
       const codes = failures.flatMap(({ error }) => (error instanceof RefusedError ? error.code : []));
@@ -286,6 +289,12 @@ export class Nodes {
             queue = this.bestFirst([...queue, ...(named.get(url) ?? [])].filter((each) => !visited.has(each)));
           }
           spent.add(seed);
+        }
+        // A node can reach those whose names do not resolve here, so one that has named them is asked to forward.
+        const forwarder = [...named].find(([each, others]) => !forwarders.has(each) && others.some(isUnresolved))?.[0];
+        if (forwarder !== undefined) {
+          forwarders.add(forwarder);
+          return { url: forwarder, front: { local: undefined, forward: 1 } };
         }
         // A firewall may have forgotten the connection to a node that was working. A second request takes another.
         const url = repeated ? undefined : silent.find((each) => this.distances.hasMet(each) && !this.away.has(each));

@@ -11,14 +11,14 @@ import { TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 import { compare, concat, fromHex, placeOf, toBigInt } from "./bytes.js";
 import type { Dates } from "./dates.js";
-import { connectFirst, headOf, USER_AGENT } from "./dial.js";
-import { lookUp } from "./lookup.js";
+import { connectTo, headOf, USER_AGENT } from "./dial.js";
 import { Reader } from "./encoding.js";
 import { must, type NamedNode, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
+import { expectHost } from "./names.js";
 import type { Nodes } from "./nodes.js";
 import { type OfferedProof, type Outcomes, readOfferedProof } from "./outcome.js";
-import { type Guard, guarded } from "./reach.js";
+import type { Guard } from "./reach.js";
 import { MAX_GROUP_WRITES, type Signer } from "./signing.js";
 import { PROBE_GAP_MS, Probes } from "./silence.js";
 import type { Verdict } from "./verdict.js";
@@ -77,6 +77,7 @@ export class Routes {
       if (last && isBehind && version < last.version) return new Routes(node.url, last.version, last.shards);
       const listed = map.list("nodes").map((item) => new Reply(item));
       const urls = new Map(listed.filter((n) => n.has("write_url")).map((n) => [n.integer("id"), n.text("write_url")]));
+      for (const url of urls.values()) expectHost(url);
       const readers = new Map(listed.filter((n) => n.has("url")).map((n) => [n.integer("id"), n.node()]));
       const shards = map.list("routes").map((item) => new Reply(item)).map((r) => {
         const primary = r.integer("primary");
@@ -145,11 +146,13 @@ class ResettableAgent extends Agent {
   }
 
   private async open(options: RequestOptions, dial: AbortController): Promise<Duplex> {
-    const addresses = await guarded(await lookUp(options.host ?? "localhost"), this.guard);
-    const timer = setTimeout(() => {
-      dial.abort(new NoHandshakeError(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`));
-    }, HANDSHAKE_TIMEOUT_MS).unref();
-    const socket = await connectFirst(addresses, Number(options.port), dial.signal);
+    let timer: NodeJS.Timeout | undefined;
+    const socket = await connectTo(options, this.guard, () => {
+      timer = setTimeout(() => {
+        dial.abort(new NoHandshakeError(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`));
+      }, HANDSHAKE_TIMEOUT_MS).unref();
+      return dial.signal;
+    });
     const secure = super.createConnection({ ...options, socket } as RequestOptions) as Duplex;
     dial.signal.addEventListener("abort", () => secure.destroy(dial.signal.reason as Error));
     beneath.set(secure, socket);

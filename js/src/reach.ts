@@ -1,6 +1,7 @@
 // Keeps a client from being sent into its own network by nodes that nobody trusts. The Go client has the same rules.
 
-import { canLookUp, lookUp } from "./lookup.js";
+import { canLookUp } from "./lookup.js";
+import { find } from "./names.js";
 
 const KINDS = ["private", "loopback", "link-local"] as const;
 /** A kind of address that is not public. */
@@ -85,7 +86,7 @@ export class Reach {
     if (canLookUp() && performance.now() - this.lookedUpAt > RELOOK_MS) {
       this.lookedUpAt = performance.now();
       this.lookups = this.names.map(async (name) => {
-        for (const address of await lookUp(name)) this.kinds.add(kindOf(address));
+        for (const address of (await find(name)).addresses) this.kinds.add(kindOf(address));
       });
     }
     return this.lookups;
