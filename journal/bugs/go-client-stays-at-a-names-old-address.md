@@ -17,4 +17,5 @@ A node's probes and forwarded reads go on dialling after their request has ended
 
 **Test.** `TestASlowLookupLeadsToNoOldAddress`. In the tester's script all 244 lines are sealed.
 
-**Cost.** While lookups are slow, a new connection waits for one, even to a name that was dialled before.
+**Cost.** While lookups are slow, a new connection waits for one, even to a name that was dialled before. That wait [now ends after a second](dns-outage-stops-failover.md),
+and a connection to the old address is closed once the lookup disowns it.
