@@ -54,7 +54,7 @@ func TestAnOutageOfDNSStopsNothing(t *testing.T) {
 		}
 		var script strings.Builder
 		for i := range machines {
-			fmt.Fprintf(&script, "nsenter -t %d --net shardroot ready %s & waiting+=($!)\n", sandboxes[i], folder(i))
+			fmt.Fprintf(&script, "nsenter -t %d --net shardroot ready --timeout 2m %s & waiting+=($!)\n", sandboxes[i], folder(i))
 		}
 		k.in(k.workstation, script.String()+`for pid in "${waiting[@]}"; do wait $pid; done`)
 	}
