@@ -10,7 +10,7 @@ import (
 // This file decides which records are sent again, and under which request id. A record gets a new id only once
 // it is proven refused, or its id has ended and its key shows that it was not applied.
 
-// maxStall is how long a record that is refused for overload is sent again while no record at all is sealed.
+// maxStall is how long a record that is refused for a reason that may pass is sent again while no record at all is sealed.
 const maxStall = time.Minute
 
 // A repeat is a record that is being sent again.

@@ -39,6 +39,30 @@ func TestABacklogThatOutlastsItsIDsIsSealed(t *testing.T) {
 	})
 }
 
+func TestAnImportOutlastsAShortStopOfTheSealers(t *testing.T) {
+	for stop, wantSealed := range map[time.Duration]int{maxStall * 3 / 4: 1, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			start, read := time.Now(), false
+			source := sourceFunc(func() (Record, error) {
+				if read {
+					return Record{}, io.EOF
+				}
+				read = true
+				return Record{Line: 1, Key: []byte("k")}, nil
+			})
+			r := &registry{decide: func(client.Write) client.Result {
+				if time.Since(start) < stop {
+					return client.Result{Outcome: client.Refused, Reason: client.NoRoot}
+				}
+				return sealed
+			}}
+			if s, _, err := r.load(t.Context(), source); err != nil || s.Sealed != wantSealed || s.Refused != 1-wantSealed {
+				t.Errorf("with a stop of %v: got %+v, %v; want %d sealed", stop, s, err, wantSealed)
+			}
+		})
+	}
+}
+
 func TestARateLimitedImportSendsNoMoreThanItsIDsOutlast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lines, rate = 5000, 10
