@@ -212,7 +212,7 @@ func (m *model) serve(s *ledger.Shard, grants *ledger.Entry, seal *ledger.Seal) 
 		m.noQuorumEpochs++
 		return
 	}
-	if len(s.Leaving) > 0 && m.Outlived(s.Left[0]) {
+	if len(s.Leaving) > 0 && s.Left[0].Epoch < m.WindowStart() {
 		change.Kind, change.Node, change.Holders = ledger.Release, s.Leaving[0], up[:2]
 		seal.Changes = append(seal.Changes, change)
 	}
