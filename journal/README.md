@@ -62,7 +62,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (670)
+## Bugs: fixed (678)
 
 ### Lost data
 
@@ -240,6 +240,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A liar that was a config's only seed or front could make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [`export` mended an old export, and reported it as a new backup](bugs/mended-export-passes-for-new.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
+- [`import --encoding` garbled the lines that were in UTF-8](bugs/named-encoding-garbles-utf8.md)
 - [A restarted node reported a root age of -9.2e9 s, which silenced the alert](bugs/negative-root-age-silences-the-alert.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
@@ -270,6 +271,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
 - [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
 - [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
+- [`AwaitEarlierWrites` returned too early beside a stale node, if the client's clock was behind](bugs/wait-for-earlier-writes-ends-early.md)
 - [A watch that skipped over `keep-history` left out a delete](bugs/watch-hides-a-delete-as-a-version.md)
 - [`watch --until E` printed changes made after E, and exited with 0 at a later epoch](bugs/watch-passes-until.md)
 - [A watch skipped epochs for good while their archive or their holders were away](bugs/watch-skips-while-archive-restarts.md)
@@ -386,6 +388,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
 - [A restore of kept history failed on a split that it had caused](bugs/restore-refuses-its-own-split.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
+- [A retry under an id from the far future never ended](bugs/retry-of-a-future-id-never-ends.md)
 - [A dropped keeper that returned stayed out for five minutes, and two machines of five then stopped the roots](bugs/returned-keeper-stays-out.md)
 - [A sealer that returns beside a dead one waits for keepers that were removed](bugs/returning-sealer-waits-for-removed-keepers.md)
 - [`roll.sh` takes a sidecar's state for that of the pod's own container](bugs/roll-misreads-a-pod-with-a-sidecar.md)
@@ -473,6 +476,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The deletion of the last folder that was set aside could stay unsynced](bugs/deleted-folder-stays-unsynced.md)
 - [A dial holds a socket for every silent address of a name](bugs/dial-holds-a-socket-for-every-address.md)
 - [A node with the advised disk ran short, and with small values could not take its records](bugs/disk-advice-too-small.md)
+- [While DNS is down, `status` and forwarded reads fail, and so does failover](bugs/dns-outage-stops-failover.md)
 - ["rack-1" and "Rack-1" were two failure domains, so one rack could hold a quorum](bugs/domain-in-two-spellings.md)
 - [A drain moved replicas out of their site when the site's other node was away for ten seconds](bugs/drain-beside-restart-shares-a-site.md)
 - [Against sealers of an earlier release, `export` waits 30 s to pin nothing, and other commands end with `EOF`](bugs/earlier-sealers-hang-up-on-an-operator.md)
@@ -520,6 +524,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
+- [A publisher on one of the registry's machines could not write to that machine's node](bugs/guard-refuses-a-machines-own-node.md)
 - [With very slow sealers, halved epochs starved transactions](bugs/halving-starves-transactions.md)
 - [With `--value-column value_hash`, `import` applied an ordinary watch's deletes and none of its puts](bugs/hash-import-applies-only-deletes.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
@@ -532,6 +537,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An idle node with the least memory budget always refused some JSON requests for many keys as overloaded](bugs/idle-node-refuses-many-keys.md)
 - [An export could not bring a lost shard back once that had split, though nothing was written since](bugs/idle-split-spoils-export.md)
 - [Request ids were lost once a split's parent had left, or beyond the 8 MiB that a repair carried](bugs/ids-go-with-a-parent-or-a-long-repair.md)
+- [An import refused its remaining lines when the sealers stopped for 25 s](bugs/import-gives-up-while-sealers-restart.md)
 - [An import that a rate limit stretched past two minutes gave up on the rest of the file](bugs/import-rate-limit-gives-up.md)
 - [Over a slow uplink, an import ended hundreds of its lines as unknown](bugs/import-unknown-on-slow-uplink.md)
 - [init ignored failure domains when it placed sealers, so one rack got three of five](bugs/init-puts-sealers-in-one-domain.md)
@@ -609,6 +615,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a power cut, nodes on sound disks reported damage](bugs/power-cut-reports-false-damage.md)
 - [After a power cut, a watch's file could fail every import](bugs/power-cut-spoils-a-watchs-file.md)
 - [A dishonest primary could let through only the transactions that are appealed](bugs/primary-offers-only-appeals.md)
+- [A Node.js program with a wrong clock ended in the middle of its first write](bugs/publisher-exits-while-it-waits.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
@@ -628,6 +635,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`serve` and `ready` passed over a node whose volume was not mounted, so a rolling restart took every node down](bugs/ready-skips-missing-process.md)
 - [`/readyz` turned 503 on every node once the sealers stopped, so a load balancer dropped nodes that still served reads](bugs/readyz-fails-without-sealers.md)
 - [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
+- [A shard without a quorum took up to 55 s to refuse a client that had connections to it](bugs/refusal-waits-for-a-silent-node.md)
 - [Refused writes pass a publisher's rate](bugs/refused-writes-pass-the-rate.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)

@@ -110,3 +110,17 @@ The command is the same, and so is the method.
 
 The medians of the CPU differ by less than the runs of either commit, though the last pair had 12% more. Both sealed 7,100 writes a second. Nothing was refused, and no answer was wrong.
 This load has no transactions and no fault, and is far below the peak.
+
+## With signed statements, proven outcomes, and the node, sealer and store in parts
+
+These runs had `DURATION=30s` and a new seed each, and each commit's own `bench` sent its load. So the newer one also checked a proof of every outcome.
+
+| | 3a833e14 | 2ce6864d |
+|---|---|---|
+| Sealed writes for each CPU-second | 5,851, 5,751, 5,783 | 5,606, 5,819, 5,792 |
+| Acknowledgement p50, ms | 1,388, 1,388, 1,388 | 1,416, 1,416, 1,402 |
+| Acknowledgement p99, ms | 2,399, 2,399, 2,399 | 2,423, 2,423, 2,399 |
+| Read p99, ms | 7.8, 7.9, 7.6 | 8.3, 7.6, 7.7 |
+
+The medians of the servers' cost are equal, and the worst pair differs by 4%. Acknowledgements come about 20 ms later. Both sealed 44,000 a second, with nothing refused and no wrong answer.
+The changes were not timed apart here, but [the node's division](dividing-the-node.md#what-it-costs) was.
