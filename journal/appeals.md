@@ -45,7 +45,7 @@ The cost is that one failing transaction of a client at a time is refused up to 
 
 - A censor can order just the appeals, and so slow a client to about one write or transaction in 15 s, [until it loses the shard for that](succession.md#a-censor-that-orders-only-the-appeals).
 - It takes both backups to replace a primary, and clients do not appeal while another appeal of theirs is under way.
-- Plain writes and favoured transactions still go first. A censor can spend any that it holds on the same key, one in each epoch.
+- Plain writes and favoured transactions still go first. A censor can spend any that it holds on the same key, one in each epoch, [for three minutes](succession.md#an-excuse-only-buys-time).
 
 ## Why a refusal stays a node's word
 

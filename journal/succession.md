@@ -79,13 +79,13 @@ The rule is still one for both kinds. An appeal counts unless the primary gave t
 | A censor could | So |
 |---|---|
 | Hide its offers, be late with them, or show others than were attested | A round counts only if the seal had the offers of that very batch |
-| Offer the part once, behind one that is never whole | It takes two rounds in a row. The first has the part favoured, and the second must keep that order |
+| Offer the part once, behind one that is never whole | It takes two rounds in a row. The first has the part favoured |
 | Offer it after its partners have given up | Both rounds must come within four epochs of its id, unless it has no partner |
 | Offer it while its partners wait to be called, and not list it | The leader counts an offer as a listing |
 | Say that it has no room, so that nobody is called | Such a round counts only if two members attest half the least work that any node has room for |
-| Have another publisher crowd its batches | A full round excuses it only toward a publisher that had a quarter of the largest share, or a kept key that was crowded |
+| Have another publisher crowd its batches | A full round excuses it only toward a publisher that had some of it, or a kept key that was crowded |
 
-An honest primary also has no room if the publisher's transactions wait for another node. The receipt says so, and [two dishonest nodes can feign that](bugs/accomplice-excuses-a-censor.md).
+An honest primary also has no room if the publisher's transactions wait for another node. The receipt says so, and [two dishonest nodes can feign that](bugs/accomplice-excuses-a-censor.md), for a while.
 
 | In the simulation, with one seed | Before | Now |
 |---|---|---|
@@ -98,6 +98,57 @@ Two other designs were not built. A flag in each sealed cut would have changed t
 transaction that was left over for a minute, and it cannot see that a part waits for its key.
 
 A missing receipt counts for the primary, which cannot keep one from coming. Interim seals have none. An unwatched shard costs one more number in each attestation of offers.
+
+## An excuse only buys time
+
+Three fixes in a row each judged one more excuse, and each left one that could be feigned. That cannot end, since backups see the same of an honest primary in a backlog and of a censor that acts one.
+So backups now keep a second sum, of every appeal that they took, however it was excused and however it ended. At three minutes they complain, and the shard goes to another member for ten.
+A publisher could already bring that about in one minute, by appealing without cause. The sum is kept for each primary, so a censor cannot clear it by giving the shard up for a moment.
+
+All figures are from the simulation, with one seed.
+
+| Censor | Before | It loses the shard after |
+|---|---|--:|
+| An accomplice feigns a backlog, and clients appeal after 1 s | Still led after 5 min | 3 min 20 s |
+| The same, after 12 s | The same | 3 min 30 s |
+| The same, after 30 s | Still led after 7 min | 5 min 52 s |
+| It seals a real load, and says that it is full | Still led after 5 min | 3 min 30 s |
+| It spends a plain write on the key in each epoch | The same | 3 min 38 s |
+| It puts one writer of a key last | The same | 4 min |
+| The second of these, when its ten minutes are over | | 56 s |
+| The nine that order only appeals | Lost it | 1 min 12 s to 2 min 46 s |
+| The six that stall a transaction of two shards | Lost it | About 2 min 30 s |
+
+### What was deleted, and what was not
+
+| Tried | Result |
+|---|---|
+| Judge no part, and count all their appeals toward the three minutes. The receipts could then go | The six that stall took almost 5 min, and each one's honest partner lost its shard too. Three of the nine took over 3 min |
+| Keep the receipts, and drop all four checks against feigning | Two of the six took almost 5 min, and their partners lost their shards |
+| Drop only the checks of the order of favours, and of a publisher's share of a crowd | Chosen. No test's censor depends on them, and one that does now has three minutes |
+
+So the remaining excuses no longer decide whether a censor goes. They have it go sooner, and before the partners to which the same transactions are appealed.
+
+### Honest primaries
+
+| Load, on three shards | Changes of primary, before and now | Transactions sealed, before and now |
+|---|--:|--:|
+| Three transactions an epoch for one pair of keys, for 12 min | 0, 4 | 720, 716 |
+| The same, with fsyncs of 30% of an epoch on all nodes | 0, 0 | 714, 714 |
+| One and a half times what one primary's links carry, for 6 min | 0, 2 | 3,485, 7,923 |
+| The same, with all links as slow | 2, 6 | 677, 677 |
+
+In the third row the shard found a member with better links. In the last, few transactions land with either rule, and one shard's batches keep growing too old to seal. Why was not looked into.
+Under the new rule a second shard's did too, once it had moved to a member of the first.
+
+The budget counts nodes, so with 8,192 shards all in backlog it would let 15 nodes lose about 500 shards in every 32 s, to no purpose. It would also be spent when a machine loses power.
+These changes therefore go one shard at a time, at a pace that takes half the budget at most. Against the rule by itself, with 250 nodes and all 8,192 shards asking each second, 720 moved in an hour, and seven of the budget's 15 nodes were always left.
+Hand-backs come on top of that. No cluster of that size was run, and the leader's cost of hearing so many complaints was not measured.
+
+The price is a censor's time among them. Nothing tells its shard from the others, so it waits for a round of all that ask, which is about 11 hours if all 8,192 do.
+The turns go by shard number and not by the age of a complaint, which a primary can renew with a new generation. While a node is kept from any shard, the planner also gives it no others to lead.
+
+Such complaints can now stand for long. The leader dated a primary's silence and its time without a cut from the first two complaints of any kind, so it now leaves these out of that.
 
 ## Lateness of 3 s or more
 

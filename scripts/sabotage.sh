@@ -1044,11 +1044,17 @@ guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrde
 guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
 	internal/node/cores/strain.go 'return machine.Pressing' 'return machine.Bulk'
 
-guard "appeals: the receipt for a round's offers" internal/testing/sim TestAPrimaryThatOffersOnlyAppealed \
+guard "appeals: the receipt for a round's offers" internal/testing/sim TestOnlyThePrimaryThatStalls \
 	internal/node/appeals/chances.go 'got.Seq != r.seq || feigns' 'feigns'
 
 guard "appeals: the doubt of a node that says it is full" internal/testing/sim TestOnlyThePrimaryThatStalls \
 	internal/node/appeals/chances.go 'got.Seq != r.seq || feigns' 'got.Seq != r.seq || feigns && false'
+
+guard "appeals: the limit on excuses" internal/testing/sim TestAPrimaryWhoseAccomplice \
+	internal/node/appeals/bypass.go 'a.against != 0' 'false'
+
+guard "appeals: the turns of shards with excuses" internal/sealer/failover/rule TestShardsWithExcusesGoByTurns \
+	internal/sealer/failover/rule/rule.go '|| r.hasTurn(c.Shard, now)' '|| true'
 
 guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
 	internal/sealer/leading.go 'late < len(from)' 'true'

@@ -1,18 +1,19 @@
-# A dishonest primary that can feign an excuse can let through only the transactions that are appealed
-State: open
+# A dishonest primary that could feign an excuse could let through only the transactions that are appealed
+State: fixed
 Kind: broken promise
 Found by: reading the fix of [the simpler censor](primary-offers-only-appeals.md)
 
-**How it shows.** In the simulation, a primary dropped a publisher's transactions until they were appealed. It and a second dishonest node listed a transaction of that publisher which did not exist, and the second said that it had no room.
-After five minutes the primary still led. No answer is wrong, each appeal lands, and plain writes are not affected.
+**How it showed.** In the simulation, a primary dropped a publisher's transactions until they were appealed. It and a second dishonest node listed a transaction of that publisher which did not exist, and the second said that it had no room.
+After five minutes the primary still led. No answer was wrong. Three more primaries kept their shards as long, with no accomplice:
 
-**Cause.** An honest primary offers nothing of a publisher whose transactions wait for room at another node, so that excuses it. Only that other node's word shows that they wait.
+- One put a publisher's part last each time, on a key that others wrote in every epoch.
+- One sealed a real load elsewhere, said that it was full, and took a trickle of the publisher's transactions.
+- One had a plain write to the key in every epoch. Those rightly go first, so not even the appeals landed, and an appeal that did not land counted for nothing.
 
-By reading, two more excuses can be had without an accomplice, and neither was tested:
+**Cause.** An excused appeal never counted. Each excuse stands for something that happens to honest primaries, so a dishonest one can bring it about or feign it.
 
-- On a key that others write in every epoch, a primary can put one publisher's part last each time. Backups check the order of favoured parts, and not that of the rest.
-- A node that seals a real load can say that it is full. It is then excused in a shard if it takes a trickle of the publisher's transactions there, and few of anyone else's.
+**Fix.** [An excuse only buys time](../succession.md#an-excuse-only-buys-time). After three minutes of appeals of any kind the shard goes to another member, in its turn.
 
-**What might mend it.** A listed part could carry its publisher's signature, which would cost a listing several times its 35 bytes, and the leader a check. Backups could check the whole order of T2 if they were told the calls. Neither was built.
+**What that costs.** Honest primaries lose shards too, under a backlog or a contest that lasts as long. A censor still waits its turn among those, and stays while both other members are strained or banned.
 
-Test: `TestAPrimaryWhoseAccompliceFeignsABacklogLosesTheShard` is expected to fail.
+Test: `TestAPrimaryWhoseAccompliceFeignsABacklogLosesTheShard`, `TestAPrimaryThatPutsOneWriterOfAKeyLastLosesTheShard`, `TestAPrimaryThatFeignsToBeFullLosesTheShard`, `TestAPrimaryThatSpendsPlainWritesOnAnAppealedKeyLosesTheShard` and `TestACensorWithAnExcuseStaysAwayAndIsNotForgotten`.

@@ -12,6 +12,6 @@ By reading, a primary with a publisher's help got the same excuse by keeping its
 **Fix.** A backup that watches a primary asks the leading sealer what each seal had of the shard. A part excuses its primary only if it [had its chance](../succession.md#what-a-chance-is-for-a-part), and a crowd only for those who had their share of it.
 The same work found that honest primaries lost their shards under a lasting backlog, which they no longer do.
 
-A censor [with an accomplice](accomplice-excuses-a-censor.md) can still get an excuse, and that is open.
+A censor [with an accomplice](accomplice-excuses-a-censor.md) could still get an excuse, which now only buys it time.
 
 Test: `TestAPrimaryThatOffersOnlyAppealedTransactionsLosesTheShard`, `TestOnlyThePrimaryThatStallsTransactionsLosesItsShard` and `TestAppealsFromABacklogMoveNoShard`.

@@ -185,6 +185,7 @@ type Complaint struct {
 	Heard    bool // its messages still come
 	Unserved bool // it has not ordered an Appeal in time (R21)
 	Bypassed bool // nothing is wrong but that writes have long come to it as appeals (R21)
+	Excused  bool // with Bypassed, it has had excuses for that, such as a backlog
 	Behind   bool // the member is late with its own computing
 }
 
@@ -201,6 +202,7 @@ func (m *Complaint) Walk(c *codec.C) {
 	c.Bool(&m.Heard)
 	c.Bool(&m.Unserved)
 	c.Bool(&m.Bypassed)
+	c.Bool(&m.Excused)
 	c.Bool(&m.Behind)
 }
 

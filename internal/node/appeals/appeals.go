@@ -44,6 +44,8 @@ type appeal struct {
 	offered             bool
 	endEpoch, lastEpoch uint64
 
+	// against was the primary when it came. It is zero if the write had been decided by then.
+	against wire.Peer
 	// passedOver says that a watched primary has not ordered it unasked, which it had until the epoch turnEnd to do.
 	passedOver bool
 	turnEnd    uint64

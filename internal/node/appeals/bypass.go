@@ -1,6 +1,7 @@
 package appeals
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,14 +14,18 @@ import (
 // backup watch the primary. Each further one counts if the primary had passed it over: it had the time and the room
 // to give it a chance unasked, and did not. For a plain write a batch is that chance. chances.go says what it is for a part.
 //
+// Dishonest nodes can feign such an excuse, so it only buys time. A second sum has every appeal, however it was excused
+// and however it ended, and has a later limit. The excuses are there so that a censor goes before its honest partners.
+//
 // Nobody can tell that from a publisher who appeals without cause, or cannot reach the primary. So it is no proof of
 // censorship, and costs the primary only this shard, if the sealers' rule allows. Another member is the cure for each.
 
 const (
 	// An appeal stands for the time that it has waited since the last, up to maxBypassStep, so a burst counts as one.
 	maxBypassStep = 20 * time.Second
-	// A backup complains once those times come to bypassLimit. One part in bypassDecay of all time is taken off.
-	bypassLimit = time.Minute
+	// A backup complains once those times come to bypassLimit, or to excusedLimit with those of the excused appeals.
+	bypassLimit, excusedLimit = time.Minute, 3 * time.Minute
+	// One part in bypassDecay of all time is taken off.
 	bypassDecay = 16
 	// Appeals that are further apart than watchTime add up to nothing.
 	watchTime = maxBypassStep * bypassDecay
@@ -32,20 +37,34 @@ const (
 // It outlasts a generation, since a primary can bring about a new one.
 type bypass struct {
 	primary      wire.Peer
-	sum, at      time.Duration
+	passedOver   delay
 	watchedUntil time.Duration
 	chances      chances
 }
 
 var bypassOf = shards.NewLocal[bypass]()
 
-func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(now-b.at)/bypassDecay) }
+// delaysOf has the delay of all of a shard's appeals, under each primary. So none clears its own by giving the shard up for a while.
+var delaysOf = shards.NewLocal[map[wire.Peer]delay]()
+
+// A delay is the sum of the times that some appealed writes have waited, as of the last of them.
+type delay struct{ sum, at time.Duration }
+
+func (d delay) left(now time.Duration) time.Duration { return max(0, d.sum-(now-d.at)/bypassDecay) }
+
+// plus adds a write that has waited until now. The sum stops just past the limit, which ends the complaint soon after the last appeal.
+func (d delay) plus(waited, now, limit time.Duration) delay {
+	return delay{min(d.left(now)+min(waited, now-d.at, maxBypassStep), limit+maxBypassStep/bypassDecay), now}
+}
 
 // watchPrimary judges an appeal as it comes. One that comes early waits for the end of the primary's turn, which may clear it.
 func (d *Docket) watchPrimary(s *shards.Shard, a *appeal) {
 	b, now, id := bypassOf(s), d.env.Now(), a.part.ID
+	if _, decided := s.Outcome(a.part); !decided {
+		a.against = s.State().Primary
+	}
 	if b.primary != s.State().Primary || now >= b.watchedUntil {
-		*b = bypass{primary: s.State().Primary, at: now}
+		*b = bypass{primary: s.State().Primary, passedOver: delay{at: now}}
 	} else if a.offered {
 		a.passedOver = !b.chances.excuse(a.part)
 	} else {
@@ -83,7 +102,7 @@ func (d *Docket) Sealed() {
 			b.chances = chances{}
 			continue
 		}
-		b.chances.sealed(s.State(), d.session.Epoch(), d.env.Now(), d.session.Interval())
+		b.chances.sealed(d.session.Epoch(), d.env.Now(), d.session.Interval())
 		watch.Shards = append(watch.Shards, s.Shard())
 	}
 	if len(watch.Shards) > 0 && !d.session.Interim() {
@@ -108,18 +127,33 @@ func (d *Docket) Received(from wire.Peer, m *wire.Receipts) {
 	}
 }
 
-// noteBypass counts an appeal that has ended, if the primary had passed it over and it was decided since.
+// noteBypass counts an appeal that has ended. It counts as passed over only if it was decided after the primary's turn.
 func (d *Docket) noteBypass(s *shards.Shard, a *appeal, result wire.Result) {
-	if !a.passedOver || result.Epoch <= a.turnEnd || a.shard != s || bypassOf(s).primary != s.State().Primary {
+	if a.shard != s {
 		return
 	}
-	// The cap ends the complaint soon after the last appeal.
-	b, now := bypassOf(s), d.env.Now()
-	waited := time.Duration(result.Epoch-a.part.ID.Epoch) * d.session.Settings().EpochInterval
-	b.sum, b.at = min(b.left(now)+min(waited, now-b.at, maxBypassStep), bypassLimit+maxBypassStep/bypassDecay), now
+	now := d.env.Now()
+	waitedUntil := func(epoch uint64) time.Duration {
+		return time.Duration(epoch-a.part.ID.Epoch) * d.session.Settings().EpochInterval
+	}
+	if b := bypassOf(s); a.passedOver && result.Epoch > a.turnEnd && b.primary == s.State().Primary {
+		b.passedOver = b.passedOver.plus(waitedUntil(result.Epoch), now, bypassLimit)
+	}
+	if all := delaysOf(s); a.against != 0 {
+		if *all == nil {
+			*all = map[wire.Peer]delay{}
+		}
+		maps.DeleteFunc(*all, func(_ wire.Peer, old delay) bool { return old.left(now) == 0 })
+		(*all)[a.against] = (*all)[a.against].plus(waitedUntil(d.session.Epoch()), now, excusedLimit)
+	}
 }
 
-// Bypassed reports whether writes have had to come through this backup, and that has gone on for too long.
-func (d *Docket) Bypassed(s *shards.Shard) bool {
-	return bypassOf(s).primary == s.State().Primary && bypassOf(s).left(d.env.Now()) >= bypassLimit
+// Bypassed reports whether writes have had to come through this backup for too long, and if so whether the primary has had excuses.
+func (d *Docket) Bypassed(s *shards.Shard) (bypassed, excused bool) {
+	b, primary, now := bypassOf(s), s.State().Primary, d.env.Now()
+	if b.primary == primary && b.passedOver.left(now) >= bypassLimit {
+		return true, false
+	}
+	bypassed = (*delaysOf(s))[primary].left(now) >= excusedLimit
+	return bypassed, bypassed
 }

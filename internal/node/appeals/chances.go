@@ -13,16 +13,12 @@ import (
 // This file says whether a watched primary has given a part its chance, or had no room for it (R21).
 //
 // A client appeals to all of a transaction's shards, and only one may be at fault. A primary has done its share once it
-// has had the part in two rounds in a row: with offers that the seal had, in the order of the favours, and while its
-// partners still held theirs. The first round has it called or favoured, so the second takes it unless another shard fails, or its key is busy.
-// See journal/succession.md.
+// has had the part in two rounds in a row: with offers that the seal had, and while its partners still held theirs.
+// The first round has it called or favoured, so the second takes it unless another shard fails, or its key is busy.
+// An excuse only puts a change of primary off (bypass.go), so it need not be proof against a lie. See journal/succession.md.
 
-const (
-	// Excuses are kept for between one and two of these, which outlasts a client's attempts.
-	excuseTime = time.Minute
-	// Senders share a full round equally. One that has had a shareSlack'th of another's work may have been held to that.
-	shareSlack = 4
-)
+// Excuses are kept for between one and two of these, which outlasts a client's attempts.
+const excuseTime = time.Minute
 
 // A round is what a backup knows of the parts that one seal could take.
 type round struct {
@@ -31,7 +27,6 @@ type round struct {
 	crowded    bool     // an honest primary would have turned others away
 	busyKeys   []string // those for which it would have refused writes
 	taken      wire.Bitmap
-	favoured   wire.Ranks
 	// Without a receipt, the primary has the benefit of the doubt. It cannot keep one from coming.
 	receipt *wire.Receipt
 }
@@ -39,8 +34,7 @@ type round struct {
 type triedPart struct {
 	id     wire.RequestID
 	sender uint64 // zero if the batch came without proofs
-	work   int
-	alone  bool // it has no partner
+	alone  bool   // it has no partner
 }
 
 // An excuse names a part that has had its chance, or a sender or a key for which there was no room. One field is set.
@@ -52,9 +46,9 @@ type excuse struct {
 
 type chances struct {
 	open map[uint64]*round // by epoch, until the next one is sealed
-	// ranks has the parts that had a fair round in rankedIn, with the favour that each got.
-	ranks    map[wire.RequestID]uint8
-	rankedIn uint64
+	// left has the parts that had a fair round in leftIn, and were not taken.
+	left   map[wire.RequestID]bool
+	leftIn uint64
 	// excuses has the last epoch of each since excusesAt, and those of the excuseTime before.
 	excuses   [2]map[excuse]uint64
 	excusesAt time.Duration
@@ -89,15 +83,15 @@ func (c *chances) noteBatch(b *replica.Batch) {
 	}
 	for i := range parts {
 		p := &parts[i]
-		r.parts[i] = triedPart{id: p.ID, work: replica.WorkOf(p), alone: len(p.Own()) == len(p.Ops)}
+		r.parts[i] = triedPart{id: p.ID, alone: len(p.Own()) == len(p.Ops)}
 		if signers := b.Evidence.PartSigners; len(signers) > 0 {
 			r.parts[i].sender = senders.OfSigned(p, signers[i])
 		}
 	}
 }
 
-// sealed takes a shard's state as of a new epoch, and judges the rounds before that.
-func (c *chances) sealed(state *wire.ShardState, epoch uint64, now, interval time.Duration) {
+// sealed judges the rounds before a new epoch.
+func (c *chances) sealed(epoch uint64, now, interval time.Duration) {
 	if c.excuses[0] == nil || now-c.excusesAt > excuseTime {
 		c.excuses[0], c.excuses[1], c.excusesAt = map[excuse]uint64{}, c.excuses[0], now
 	}
@@ -106,9 +100,6 @@ func (c *chances) sealed(state *wire.ShardState, epoch uint64, now, interval tim
 			c.judge(c.open[e], interval)
 			delete(c.open, e)
 		}
-	}
-	if state.CutEpoch == epoch {
-		c.at(epoch).favoured = state.Favoured
 	}
 }
 
@@ -128,35 +119,27 @@ func (c *chances) judge(r *round, interval time.Duration) {
 	if full {
 		c.excuseCrowd(r)
 	}
-	before, lowest := c.ranks, uint8(255)
-	if c.rankedIn+1 != r.epoch {
+	before := c.left
+	if c.leftIn+1 != r.epoch {
 		before = nil
 	}
-	c.ranks, c.rankedIn = map[wire.RequestID]uint8{}, r.epoch
+	c.left, c.leftIn = map[wire.RequestID]bool{}, r.epoch
 	for i, p := range r.parts {
-		rank, again := before[p.id]
-		if lowest = min(lowest, rank); again && rank == lowest && (p.alone || r.epoch <= replica.HeldUntil(p.id)) {
+		if before[p.id] && (p.alone || r.epoch <= replica.HeldUntil(p.id)) {
 			c.excuses[0][excuse{id: p.id}] = r.epoch
 		}
 		if !r.taken.Has(i) {
-			c.ranks[p.id] = r.favoured.Of(i)
+			c.left[p.id] = true
 		}
 	}
 }
 
-// excuseCrowd finds those who have had their share of a full round. Another's crowd excuses nothing. Nor do parts
+// excuseCrowd finds those who have had some of a full round. Another's crowd excuses nothing. Nor do parts
 // that have partners and were not taken, since a primary could offer the same ones in vain for ever.
 func (c *chances) excuseCrowd(r *round) {
-	all, useful, most := map[uint64]int{}, map[uint64]int{}, 0
 	for i, p := range r.parts {
-		all[p.sender] += p.work
-		if most = max(most, all[p.sender]); p.alone || r.taken.Has(i) {
-			useful[p.sender] += p.work
-		}
-	}
-	for sender, work := range useful {
-		if work*shareSlack >= most {
-			c.excuses[0][excuse{sender: sender}] = r.epoch
+		if p.alone || r.taken.Has(i) {
+			c.excuses[0][excuse{sender: p.sender}] = r.epoch
 		}
 	}
 	for _, key := range r.busyKeys {

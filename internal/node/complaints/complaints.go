@@ -21,7 +21,7 @@ type Room interface {
 // Appeals says how a primary has dealt with what publishers have brought to this backup. See appeals.Docket.
 type Appeals interface {
 	FailedIn(s *shards.Shard) (ignored, overdue bool)
-	Bypassed(s *shards.Shard) bool
+	Bypassed(s *shards.Shard) (bypassed, excused bool)
 }
 
 // Config describes an Observer.
@@ -58,7 +58,8 @@ func (o *Observer) Complain(s *shards.Shard) {
 	c := wire.Complaint{Shard: s.Shard(), Generation: state.Generation, Holds: state.Cut, Accuses: s.Accusation() != nil}
 	c.Ignored, c.Unserved = o.appeals.FailedIn(s)
 	if c.Late = !fails && !c.Accuses && !c.Ignored && !c.Unserved; c.Late && !o.hopeless(s) {
-		if c.Late, c.Bypassed = false, o.appeals.Bypassed(s); !c.Bypassed {
+		c.Late = false
+		if c.Bypassed, c.Excused = o.appeals.Bypassed(s); !c.Bypassed {
 			return
 		}
 	}

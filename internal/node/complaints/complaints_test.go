@@ -19,7 +19,7 @@ func (r *rig) Full() bool                         { return r.stuck }
 func (*rig) Declines(*shards.Shard) bool          { return false }
 func (r *rig) StuckIn(*shards.Shard) bool         { return r.stuck }
 func (r *rig) FailedIn(*shards.Shard) (_, _ bool) { return r.ignored, false }
-func (*rig) Bypassed(*shards.Shard) bool          { return false }
+func (*rig) Bypassed(*shards.Shard) (bool, bool)  { return false, false }
 
 func TestR8ABackupSaysWhatItSeesOfItsPrimaryAndOfItself(t *testing.T) {
 	type seen struct{ complains, gone, ignored, able bool }

@@ -64,10 +64,12 @@ func (a *Arbiter) hearComplaint(w *Work, from *ledger.Node, c wire.Complaint, no
 		a.complaintsByShard[c.Shard] = g
 	}
 	g.complaints = slices.DeleteFunc(g.complaints, func(old complaint) bool { return now-old.at > complaintLife || !a.state.IsCurrent(old.by) })
-	if len(g.complaints) < 2 {
+	// Complaints of a primary that is only bypassed may stand for long, and say nothing of when it fell silent or stopped sealing.
+	paired := g.twoSay(func(c complaint) bool { return !c.Bypassed })
+	if !paired {
 		g.pairedAt = now
 	}
-	if len(g.complaints) < 2 || g.cutSeq != shard.Cut.Seq {
+	if !paired || g.cutSeq != shard.Cut.Seq {
 		g.cutSeq, g.cutAt = shard.Cut.Seq, now
 	}
 	g.complaints = append(slices.DeleteFunc(g.complaints, func(old complaint) bool { return old.by.Node == from.ID }), complaint{c, from.CurrentBoot(), now})
@@ -98,7 +100,11 @@ func (a *Arbiter) judge(w *Work, shard *ledger.Shard, g *complaints, now time.Du
 		a.log.Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", shard.Shard)
 		a.ban(w, shard.Primary, ledger.AllShards, censorBan)
 	} else if next != shard.Primary && g.twoSay(func(c complaint) bool { return c.Ignored || c.Unserved || c.Bypassed }) {
-		a.log.Warn("a primary does not serve its publishers, and loses the shard", "primary", shard.Primary, "shard", shard.Shard)
+		if c.Excused {
+			a.log.Info("a shard's writes have long needed appeals, so another member takes it", "primary", shard.Primary, "shard", shard.Shard)
+		} else {
+			a.log.Warn("a primary does not serve its publishers, and loses the shard", "primary", shard.Primary, "shard", shard.Shard)
+		}
 		a.ban(w, shard.Primary, shard.Shard, shardBan)
 	}
 	w.Grants = append(w.Grants, ledger.Grant{
@@ -125,8 +131,8 @@ func (a *Arbiter) addComplaints(c *rule.Case, shard *ledger.Shard, g *complaints
 	own := g.of(c.Primary)
 	heardAt, _ := a.health.Heard(c.Primary)
 	c.Late = !g.twoSay(func(c complaint) bool { return !c.Late })
-	c.Unheard = own == nil && heardAt <= g.pairedAt && g.twoSay(func(c complaint) bool { return !c.Late && !c.Heard })
-	// A primary that is only bypassed may have nothing to seal.
+	c.Unheard = own == nil && heardAt <= g.pairedAt && g.twoSay(func(c complaint) bool { return !c.Late && !c.Bypassed && !c.Heard })
+	c.Excused = !g.twoSay(func(c complaint) bool { return !c.Excused })
 	if g.twoSay(func(c complaint) bool { return !c.Bypassed }) {
 		c.Unsealed = now - g.cutAt
 	}

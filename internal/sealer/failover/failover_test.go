@@ -18,18 +18,19 @@ import (
 type scene struct {
 	*ledgertest.Registry
 	*failover.Arbiter
-	now time.Duration
+	tracker *health.Tracker
+	now     time.Duration
 }
 
 func newScene(t *testing.T) *scene {
 	s := &scene{Registry: ledgertest.New(t), now: time.Minute}
-	tracker := health.NewTracker(func() time.Duration { return s.now }, ledgertest.Interval)
-	s.Arbiter = failover.New(&s.Settings, tracker, slog.New(slog.DiscardHandler))
+	s.tracker = health.NewTracker(func() time.Duration { return s.now }, ledgertest.Interval)
+	s.Arbiter = failover.New(&s.Settings, s.tracker, slog.New(slog.DiscardHandler))
 	s.Follow(&s.State)
 	for range 10 {
 		s.now += time.Second
 		for _, n := range s.Nodes[1:] {
-			tracker.Hear(n.CurrentBoot(), &wire.Report{Boot: n.Boot, HasHealth: true})
+			s.tracker.Hear(n.CurrentBoot(), &wire.Report{Boot: n.Boot, HasHealth: true})
 		}
 	}
 	return s
@@ -82,5 +83,26 @@ func TestACensorIsBannedAndLosesItsOtherShards(t *testing.T) {
 	changes := s.HandBacks(new(ledger.Seal), nil, 10, s.now)
 	if len(changes) != 1 || changes[0].Kind != ledger.Prefer || changes[0].Shard != 1 || changes[0].Node == 1 {
 		t.Errorf("the changes are %+v, want another preferred member for shard 1", changes)
+	}
+}
+
+// Such complaints can stand for long, in which an idle shard gets no cut.
+func TestComplaintsOfABypassDoNotDateALaterTrouble(t *testing.T) {
+	s := newScene(t)
+	say := func(c wire.Complaint) (grants int) {
+		c.Heard, c.Behind = true, true // Neither backup is healthier.
+		s.now += time.Second
+		for _, n := range s.Nodes[1:] {
+			s.tracker.Hear(n.CurrentBoot(), &wire.Report{Boot: n.Boot, HasHealth: true})
+		}
+		return len(s.complain(2, c).Grants) + len(s.complain(3, c).Grants)
+	}
+	for range 60 {
+		if say(wire.Complaint{Bypassed: true, Excused: true}) > 0 {
+			t.Fatal("the shard goes to a strained member")
+		}
+	}
+	if say(wire.Complaint{}) > 0 {
+		t.Error("a primary that has only just got stuck is taken to have sealed nothing for a minute")
 	}
 }

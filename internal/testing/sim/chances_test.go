@@ -135,14 +135,12 @@ func TestAPartThatIsOfferedAndNotListedHasItsPartnersCalled(t *testing.T) {
 	}
 }
 
-// appealing runs a load for two minutes. Its client gives each transaction 10 s, and appeals one of those that fail at a time.
-// It requires that appeals have landed for most of that time, and that no shard has moved.
-func (s *sharedStorm) appealing(load func() []*txn) {
-	const patience, leastAppeals = 10 * time.Second, 10
-	before, landed := s.current, 0
+// appealFor runs a load, and returns how many appeals landed. Its client gives each transaction 10 s, and appeals one of those that fail at a time.
+func (s *sharedStorm) appealFor(span time.Duration, load func() []*txn) (landed int) {
+	const patience = 10 * time.Second
 	var appealed *txn
 	var appealedAt time.Duration
-	for began := s.Now(); s.Now()-began < 2*time.Minute; s.Run(s.interval) {
+	for began := s.Now(); s.Now()-began < span; s.Run(s.interval) {
 		if appealed != nil && (appealed.epoch != 0 || s.Now()-appealedAt > 2*patience) {
 			landed, appealed = landed+int(min(1, appealed.epoch)), nil
 		}
@@ -155,6 +153,14 @@ func (s *sharedStorm) appealing(load func() []*txn) {
 		})
 		s.submitMissing()
 	}
+	return landed
+}
+
+// appealing runs a load for two minutes. It requires that appeals have landed for most of that time, and that no shard has moved.
+func (s *sharedStorm) appealing(load func() []*txn) {
+	const leastAppeals = 10
+	before := s.current
+	landed := s.appealFor(2*time.Minute, load)
 	for i, shard := range s.current {
 		if shard.Generation != before[i].Generation {
 			s.t.Errorf("shard %d went from %v to %v", shard.Shard, before[i].Primary, shard.Primary)
@@ -174,15 +180,23 @@ func several(count int, next func() *txn) func() []*txn {
 	}
 }
 
-func TestAppealsFromABacklogMoveNoShard(t *testing.T) {
-	s := newSharedStorm(t)
-	s.appealing(several(45, func() *txn { // The first shard's links have time for about 30.
+// bulky returns a load of so many transactions an epoch. The first shard's links have time for about 30.
+func (s *sharedStorm) bulky(count int) func() []*txn {
+	return several(count, func() *txn {
 		ops := []wire.Op{{Key: fmt.Append(keyName(highKey), s.Rand.Uint64()), Kind: wire.OpDelete}}
 		for range 8 {
 			ops = append(ops, wire.Op{Key: fmt.Appendf(keyName(lowKey), "%01000d", s.Rand.Uint64()), Kind: wire.OpDelete})
 		}
 		return s.newTxn(ops...)
-	}))
+	})
+}
+
+// contest returns a load of three times what its keys can take.
+func (s *sharedStorm) contest() func() []*txn { return several(3, s.crossTxn) }
+
+func TestAppealsFromABacklogMoveNoShard(t *testing.T) {
+	s := newSharedStorm(t)
+	s.appealing(s.bulky(45))
 }
 
 func TestAppealsForContestedKeysMoveNoShard(t *testing.T) {
@@ -194,7 +208,7 @@ func TestAppealsForContestedKeysMoveNoShard(t *testing.T) {
 				p.Disk.SyncTime = s.interval * disks.others / 100
 			}
 			s.nodes[0].Disk.SyncTime = s.interval * disks.first / 100
-			s.appealing(several(3, s.crossTxn))
+			s.appealing(s.contest())
 		})
 	}
 }

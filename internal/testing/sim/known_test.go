@@ -1,42 +1,15 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // These scenarios show bugs that are still open.
-
-// Node 1 drops a publisher's transactions. It and node 4, with which it shares no shard, both list one that does not exist, and node 4 says that it has no room.
-func TestAPrimaryWhoseAccompliceFeignsABacklogLosesTheShard(t *testing.T) {
-	l := usualEpochs(apart)
-	l.nodes, l.shards = 6, 4
-	c := scenario(t, l)
-	sender := replica.Senders{}.Of(&c.newTxn(putOp(2)).Txn)
-	c.onSend = func(from, to wire.Peer, m wire.Message) {
-		if r, ok := m.(*wire.Report); ok && r.HasHealth && (from == 1 || from == 4) {
-			part := wire.WaitingPart{Fingerprint: wire.Fingerprint{1}, Shard: uint32(from - 1), Here: 1, Total: 2, Sender: sender, Work: 1}
-			r.Backlog = &wire.Backlog{Home: to, Parts: []wire.WaitingPart{part}}
-		}
-	}
-	for began := c.Now(); c.shard().Primary == 1 && c.Now()-began < 5*time.Minute; {
-		x := c.newTxn(putOp(2), putOp(3))
-		c.Run(12 * time.Second)
-		c.appealTxn(x)
-		c.await("the appeal's end", func() bool { return x.answer.Outcome == wire.Sealed })
-	}
-	var shown error
-	if c.shard().Primary == 1 {
-		shown = errors.New("it still leads after five minutes, in which each transaction needed an appeal")
-	}
-	known.Bug(t, "accomplice-excuses-a-censor", shown)
-}
 
 // The client reaches only node 1, which runs the honest code in both runs. So it must say unknown in both (journal/withdrawals.md).
 func TestATrueRefusalAndAFalseOneLookAlike(t *testing.T) {

@@ -43,10 +43,13 @@ func (r *Rule) Hear(node wire.Peer, boot wire.Boot) {
 	}
 }
 
+// size returns how many nodes may lose shards within the span.
+func (b *budget) size() int { return max(minBudget, len(b.boots)/budgetPart) }
+
 // left returns how many more nodes may lose shards, not counting what one has spent.
 func (b *budget) left(except wire.Peer, now time.Duration) int {
 	maps.DeleteFunc(b.losers, func(_ wire.Peer, l loser) bool { return now-l.at >= b.span })
-	left := max(minBudget, len(b.boots)/budgetPart)
+	left := b.size()
 	for node, l := range b.losers {
 		if l.lives && node != except {
 			left--

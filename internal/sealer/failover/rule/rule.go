@@ -35,6 +35,8 @@ type Case struct {
 	Unheard bool
 	// Late says that nothing is wrong but a batch that is too old to seal, so any new generation will do.
 	Late bool
+	// Excused says that nothing is wrong but that writes have long needed appeals, for which the primary has had excuses.
+	Excused bool
 	// Unsealed is for how long the complaints have stood without a new cut.
 	Unsealed time.Duration
 }
@@ -45,6 +47,7 @@ type Rule struct {
 	budget    budget
 	shards    map[uint32]record
 	returns   returns
+	rota      rota
 }
 
 // A record is what the Rule has lately done to a shard.
@@ -79,7 +82,10 @@ func (r *Rule) Decide(c *Case, now time.Duration) wire.Peer {
 	healthier := slices.DeleteFunc(slices.Clone(c.Able), func(m Member) bool { return !r.healthier(c, m, now) })
 	rested := c.Unheard || last.moved == next || last.rested(now)
 	switch {
-	case len(healthier) > 0 && rested && r.budget.spend(c.Primary, now):
+	case len(healthier) > 0 && rested && (!c.Excused || last.moved == next || r.hasTurn(c.Shard, now)) && r.budget.spend(c.Primary, now):
+		if c.Excused && last.moved != next {
+			r.endTurn(now)
+		}
 		if now-last.movedAt > r.memory() {
 			last.pause = 0
 		}
@@ -90,7 +96,7 @@ func (r *Rule) Decide(c *Case, now time.Duration) wire.Peer {
 			}
 		}
 		return r.best(c, healthier, now)
-	case !able:
+	case !able || c.Excused:
 		return 0
 	case last.renewed != next:
 		last.renewed, last.renewedSeq, last.renewedAt = next, c.CutSeq, now

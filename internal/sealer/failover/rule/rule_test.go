@@ -96,3 +96,42 @@ func TestAPrimaryCannotBeLateForEver(t *testing.T) {
 		t.Errorf("the shard went to %v and then %v, want node 1 and then node 2", first, second)
 	}
 }
+
+// All the shards of 250 nodes are complained of for five minutes, with excuses, as in a backlog that no change of primary ends.
+func TestShardsWithExcusesGoByTurnsAndLeaveHalfTheBudget(t *testing.T) {
+	const nodes, shards, budget = 250, 8192, 250 / budgetPart
+	r, moved := ruleOf(nodes), uint32(0)
+	for now := start; now < start+5*time.Minute; now += time.Second {
+		for i := range uint32(shards) {
+			shard := (i*5 + 4000) % shards // The order in which they ask gives none an advantage.
+			node := func(i uint32) wire.Peer { return wire.Node(int((shard+i)%nodes + 1)) }
+			c := Case{Shard: shard, Generation: uint64(now), Primary: node(0), Excused: true, Able: []Member{{Node: node(100)}}}
+			if r.Decide(&c, now) == 0 {
+				continue
+			}
+			if moved++; shard != moved || r.Decide(&c, now) == 0 {
+				t.Fatalf("change %d is of shard %d, or is not allowed again on its way", moved, shard)
+			}
+			r.Hear(c.Primary, 1)
+		}
+		if left := r.budget.left(0, now); left < budget/2 {
+			t.Fatalf("only %d nodes of %d may still lose shards", left, budget)
+		}
+	}
+	if t.Log(moved, "shards moved"); moved < 50 {
+		t.Errorf("only %d shards had a turn", moved)
+	}
+}
+
+func TestAShardThatStopsAskingHoldsUpNoOther(t *testing.T) {
+	r := ruleOf(3)
+	ask := func(shard uint32, after time.Duration) wire.Peer {
+		return r.Decide(&Case{Shard: shard, Generation: 1, Primary: 1, Excused: true, Able: []Member{{Node: 1}, {Node: 2}}}, start+after)
+	}
+	ask(1, 0)
+	for after := time.Duration(0); ask(2, after) != 2; after += time.Second {
+		if after > life {
+			t.Fatal("the second shard gets no turn")
+		}
+	}
+}
