@@ -124,3 +124,15 @@ These runs had `DURATION=30s` and a new seed each, and each commit's own `bench`
 
 The medians of the servers' cost are equal, and the worst pair differs by 4%. Acknowledgements come about 20 ms later. Both sealed 44,000 a second, with nothing refused and no wrong answer.
 The changes were not timed apart here, but [the node's division](dividing-the-node.md#what-it-costs) was.
+
+A lone write pays for a whole proof, so a crowd was timed too, with 1,000 publishers and 20,000 writes a second offered:
+
+    NODES=3 SHARDS=512 RECORDS=1000000 DURATION=25s scripts/bench.sh crowd
+
+| | 3a833e14 | 449f23bb |
+|---|---|---|
+| Sealed writes for each CPU-second | 2,912, 3,016, 3,078 | 2,756, 2,848, 3,092 |
+| Acknowledgement p99, ms | 2,650, 2,624, 2,650 | 2,650, 2,650, 2,624 |
+| Read p99, ms | 8.3, 7.3, 7.0 | 8.5, 7.7, 7.1 |
+
+That is 6% fewer in the median: about 5.5% in two pairs, and none in the third, for which the host was quietest. Nothing was refused or wrong.
