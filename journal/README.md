@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (19)
 
 ### Security
 
@@ -11,7 +11,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
-- [A dishonest primary that can feign an excuse can let through only the transactions that are appealed](bugs/accomplice-excuses-a-censor.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
@@ -62,7 +61,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (678)
+## Bugs: fixed (679)
 
 ### Lost data
 
@@ -434,6 +433,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [A dishonest primary that could feign an excuse could let through only the transactions that are appealed](bugs/accomplice-excuses-a-censor.md)
 - [An annex stayed for good on a sector that read only now and then](bugs/annex-stays-on-a-marginal-sector.md)
 - [An archive served nothing after a start on a disk without free inodes](bugs/archive-cannot-start-without-inodes.md)
 - [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
