@@ -22,4 +22,12 @@ A founder takes its members from the boots that it heard before it prepared its 
 **Tests.** All 18 cases of `TestAFrozenSealerSignsNothingAgainBesideEmptiedMachines` failed without the fix. Without its first part 12 do, and without its second 10. `TestAnEmptiedNodeOfThreeNeedsNoOperatorOnceItHasHadANotice` has real nodes.
 It was not reproduced on real processes, where each moment lasts a few milliseconds.
 
+Another tester (a model) added both rules to [the model](../../research/sealing), and ran 500 histories at each size. A founding among three machines needs the frozen one's keeper, so the second rule has no case there.
+
+| Forks among | 3 machines | 4 | 5 |
+|---|--:|--:|--:|
+| With both rules | 0 | 0 | 0 |
+| If any mark ends a keeper's being emptied | 67 | 90 | 108 |
+| If a group has the boots that its founder heard last | 0 | 16 | 8 |
+
 **Cost.** An emptied node counts as such until its first notice, which is about an epoch longer than before. A sealer that starts in the middle of a founding is swapped in afterwards.

@@ -31,6 +31,8 @@ const (
 	OneOfFour      Flaw = "one keeper of four suffices beside all the sealers"
 	ReliefForAll   Flaw = "large committees too need only meet each founding quorum"
 	TrustEmptied   Flaw = "a founder goes on beside keepers that are visibly emptied"
+	MarkRefills    Flaw = "any mark ends a keeper's being emptied"
+	LateBoots      Flaw = "a group has the boots that its founder heard last"
 	ServeOwnDisk   Flaw = "a node that restarts serves the root on its disk"
 )
 
@@ -75,6 +77,7 @@ func (a Mark) Less(b Mark) bool {
 type Register struct {
 	Promise Ballot
 	Mark    Mark
+	Emptied bool // its first mark came before any notice, and so may be from a sealer that was frozen
 }
 
 // Step is the whole keeper. A survey is the zero request, and one that prepares a ballot has no mark.

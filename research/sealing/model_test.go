@@ -77,7 +77,7 @@ func TestWeakenedRulesFail(t *testing.T) {
 		{21, Setup{Flaw: OneOfFour, Sealers: 1, Keepers: 4, Nodes: 4, BackSealers: 1}},
 		{237, Setup{Flaw: ReliefForAll, Sealers: 1, Keepers: 6, Nodes: 6, BackSealers: 1, BackNodes: 1}},
 		{0, Setup{Flaw: ServeOwnDisk, Sealers: 3, Keepers: 3, Nodes: 3, BackNodes: 1}},
-		{0, Setup{Flaw: TrustEmptied, Sealers: 3, Keepers: 3, Nodes: 3, BackSealers: 7, EmptyNodes: 1}},
+		{579, Setup{Flaw: TrustEmptied, Sealers: 3, Keepers: 3, Nodes: 3, BackSealers: 7, EmptyNodes: 1}},
 		// These are beyond the limits.
 		{58, Setup{Sealers: 3, Keepers: 3, Nodes: 3, BackNodes: 7}},
 		{0, Setup{Sealers: 3, Keepers: 3, Nodes: 3, BackSealers: 3, BackNodes: 3}},

@@ -3,6 +3,7 @@ package model
 import (
 	"io"
 	"log"
+	"maps"
 	"math"
 	"slices"
 
@@ -56,6 +57,7 @@ type Sealer struct {
 	ballot  Ballot
 	answers map[int]Register
 	willing map[int]uint64 // the boots that agree to a founding, by seat
+	boots   map[int]uint64 // those that had agreed when the ballot was prepared
 	base    State
 }
 
@@ -117,7 +119,9 @@ func (s *Sealer) lead() {
 	}
 	if w.now >= s.proposeAt {
 		s.proposeAt = w.now + w.Epoch
-		_ = s.raft.Propose(entry(seal, w.rand.Uint64()))
+		data := entry(seal, w.rand.Uint64())
+		w.proposedAt[string(data)] = w.now
+		_ = s.raft.Propose(data)
 		s.advance()
 	}
 	// One change at a time, and only once the last is applied.
@@ -266,7 +270,7 @@ func (s *Sealer) mark() {
 	} else if len(s.pending) == 0 {
 		return
 	}
-	s.ask(at.Keepers|at.Old, Register{s.group, Mark{s.group, at.Index, at.Hash}})
+	s.ask(at.Keepers|at.Old, Register{Promise: s.group, Mark: Mark{s.group, at.Index, at.Hash}})
 }
 
 func (s *Sealer) kept(group Ballot, at State) bool {
@@ -317,6 +321,7 @@ func (s *Sealer) apply() {
 		s.applied = p.State
 		s.w.shown(p.State)
 		s.notify(p.State)
+		s.sendNotices(p.entry)
 		s.w.waits = append(s.w.waits, s.w.now-p.at)
 		changed := p.entry.GetType() == pb.EntryConfChangeV2
 		if changed {
@@ -386,18 +391,20 @@ func (s *Sealer) found() {
 			named |= at.Keepers | at.Old
 		}
 	}
-	switch group := s.disk.Group; s.phase {
+	switch s.phase {
 	case surveying:
 		s.ask(named, Register{})
+	case preparing:
+		s.ask(named, Register{Promise: s.ballot})
+	case marking:
+		s.ask(s.base.Keepers|s.base.Old, Register{Promise: s.ballot, Mark: Mark{s.ballot, s.base.Index, s.base.Hash}})
+	}
+	if group := s.disk.Group; s.phase == surveying || s.phase != idle && s.w.EmptyNodes != 0 {
 		for seat := range s.w.wantedSeats {
 			if seat != s.seat {
 				s.toSeat(seat, func(to *Sealer) { to.takeSurvey(s, group) })
 			}
 		}
-	case preparing:
-		s.ask(named, Register{Promise: s.ballot})
-	case marking:
-		s.ask(s.base.Keepers|s.base.Old, Register{s.ballot, Mark{s.ballot, s.base.Index, s.base.Hash}})
 	}
 }
 
@@ -436,7 +443,7 @@ func (s *Sealer) awaitsWord(base State, highest Mark) bool {
 	}
 	var remember Set
 	for keeper, r := range s.answers {
-		if keeper < firstSeat && r.Mark != (Mark{}) {
+		if keeper < firstSeat && r.Mark != (Mark{}) && !r.Emptied {
 			remember |= 1 << keeper
 		}
 	}
@@ -457,6 +464,7 @@ func (s *Sealer) proceed() {
 		if base, ok := s.findBase(); ok && len(s.willing) > int(base.Seats)/2 && s.w.now >= s.prepareAt && s.troubled() {
 			s.ballot = Ballot{max(s.highest.N, s.group.N, s.disk.Group.N) + 1, s.id}
 			s.highest, s.prepareAt = s.ballot, s.w.now+trouble+s.w.rand.IntN(trouble)
+			s.boots = maps.Clone(s.willing)
 			s.begin(preparing)
 			s.found()
 		}
@@ -470,9 +478,12 @@ func (s *Sealer) proceed() {
 		if !s.kept(s.ballot, s.base) && s.w.Flaw != NoFoundingMark {
 			return
 		}
+		if s.w.Flaw == LateBoots || s.w.EmptyNodes == 0 { // As in awaitsWord, the other histories do without the rule.
+			s.boots = s.willing
+		}
 		conf := new(pb.ConfState)
 		for seat := range int(s.base.Seats) { // A silent seat gets an id that no process has.
-			conf.Voters = append(conf.Voters, max(s.willing[seat], 256+uint64(seat)))
+			conf.Voters = append(conf.Voters, max(s.boots[seat], 256+uint64(seat)))
 		}
 		s.w.Foundings++
 		s.enter(s.ballot, &pb.Snapshot{Data: s.base.bytes(), Metadata: &pb.SnapshotMetadata{Index: new(s.base.Index), Term: new(uint64(1)), ConfState: conf}})

@@ -45,12 +45,15 @@ type process struct {
 	w             *World
 	machine, side int
 	down          bool
+	pause         *pause // while it is frozen
 }
 
 // A Keeper is one run of a node.
 type Keeper struct {
 	*process
 	memory, disk Register
+	startedAt    int
+	noticed      bool
 	replica
 }
 
@@ -73,6 +76,7 @@ type World struct {
 	oldRegisters [][]Register
 
 	history          map[uint64]uint64 // what any sealer has applied at each index
+	proposedAt       map[string]int    // of each seal
 	newest           State
 	newestAt, gap    int
 	waits            []int // from commit to apply
@@ -83,7 +87,7 @@ type World struct {
 
 // NewWorld returns a registry that is about to start for the first time.
 func NewWorld(setup Setup, seed uint64) *World {
-	w := &World{Setup: setup, rand: rand.New(rand.NewPCG(seed, 1)), history: map[uint64]uint64{}, wantedSeats: setup.Sealers}
+	w := &World{Setup: setup, rand: rand.New(rand.NewPCG(seed, 1)), history: map[uint64]uint64{}, proposedAt: map[string]int{}, wantedSeats: setup.Sealers}
 	if w.Epoch == 0 {
 		w.Epoch = 300
 	}
@@ -142,7 +146,9 @@ func (w *World) boot(seat int, disk Disk, side int) *Sealer {
 	var loop func()
 	loop = func() {
 		if !s.down {
-			s.tick()
+			if s.pause == nil {
+				s.tick()
+			}
 			w.after(tick, loop)
 		}
 	}
@@ -166,8 +172,13 @@ func (p *process) send(to *process, do func()) {
 			delay += w.rand.IntN(6000)
 		}
 	}
+	sentAt := w.now
 	w.after(delay, func() {
-		if !to.down && p.side == to.side {
+		if to.pause != nil {
+			if sentAt <= to.pause.since {
+				to.pause.buffered = append(to.pause.buffered, do)
+			}
+		} else if !to.down && p.side == to.side {
 			do()
 		}
 	})
@@ -193,7 +204,7 @@ func (s *Sealer) ask(keepers Set, ask Register) {
 		for _, k := range twins {
 			s.send(k.process, func() {
 				if s.w.Flaw != NoPromise || ask.Mark != (Mark{}) {
-					k.memory = k.memory.Step(ask)
+					k.take(ask)
 				}
 				answer := k.memory
 				if s.w.Flaw != NoFsync || s.w.rand.IntN(50) == 0 {
@@ -245,7 +256,7 @@ func (w *World) restartSealer(i int, disk Disk) {
 func (w *World) restartNode(i int, disk Register) {
 	old := w.keepers[i][0]
 	old.down = true
-	w.keepers[i][0] = &Keeper{process: &process{w: w, machine: i, side: old.side}, memory: disk, disk: disk}
+	w.keepers[i][0] = &Keeper{process: &process{w: w, machine: i, side: old.side}, memory: disk, disk: disk, startedAt: w.now}
 	w.keepers[i][0].recover(old.root, disk != old.disk)
 }
 
