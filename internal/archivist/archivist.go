@@ -26,6 +26,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/statements"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/verify"
@@ -157,7 +158,9 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	a.key.Store(key)
 	a.statements = statements.Open(cfg.FS, cfg.Dir, cfg.Log)
-	a.storedStatement.Store(a.statements.Annexed())
+	if durable.SyncDir(cfg.FS, cfg.Dir) == nil { // The last process may have died before it made the file's name durable.
+		a.storedStatement.Store(a.statements.Annexed())
+	}
 	a.informed, a.admitReads = context.WithCancel(context.Background())
 	a.openLease()
 	saved, _ := a.savedLimits()

@@ -44,7 +44,11 @@ func (a *Archive) load(name string, into codec.Walker) bool {
 
 // save writes one, and reports whether it has.
 func (a *Archive) save(name string, from codec.Walker) bool {
-	return durable.WriteFile(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, name), frame.Append(nil, from)) == nil
+	err := durable.WriteFile(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, name), frame.Append(nil, from))
+	if durable.IsFailedSync(err) {
+		a.cfg.Fail(err) // R13
+	}
+	return err == nil
 }
 
 // savedLimits reports false if there are none that can be read. The last report then has to do.

@@ -37,7 +37,7 @@ func (a *Archive) takeStated(reply *wire.Stated) error {
 }
 
 // storeStatements writes each new statement until ctx ends. The lease does not wait for that, since a restart ends it.
-// So a disk whose writes are slow stops no reads. After a failure the next statement is tried.
+// So a disk whose writes are slow stops no reads. After any failure but an fsync's, the next statement is tried.
 func (a *Archive) storeStatements(ctx context.Context) {
 	for next := uint64(0); ; {
 		held := a.statements.Await(ctx, (*statements.Holder).Annexed, next)
@@ -48,6 +48,8 @@ func (a *Archive) storeStatements(ctx context.Context) {
 		}
 		if err := a.statements.Store(held); err == nil {
 			a.storedStatement.Store(held)
+		} else if durable.IsFailedSync(err) {
+			a.cfg.Fail(err) // R13
 		} else if !durable.IsFull(err) {
 			a.cfg.Log.Warn("the newest statement cannot be written", "error", err.Error())
 		}

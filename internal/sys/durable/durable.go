@@ -120,8 +120,23 @@ func Append(f vfs.File, data []byte) error {
 	if _, err := f.Write(data); err != nil {
 		return err
 	}
-	return f.Sync()
+	return markSync(f.Sync())
 }
+
+// A syncError is what an fsync has returned.
+type syncError struct{ error }
+
+func (e syncError) Unwrap() error { return e.error }
+
+func markSync(err error) error {
+	if err == nil {
+		return nil
+	}
+	return syncError{err}
+}
+
+// IsFailedSync reports whether a write by this package failed in an fsync, and not for lack of room.
+func IsFailedSync(err error) bool { return errors.As(err, new(syncError)) && !IsFull(err) }
 
 // Displaced reports whether an open file, which its only writer has brought to a size, has been deleted, cut short or
 // replaced. Writes to it would go on succeeding, and no start would find them. A disk that fails to say is no evidence of that.
@@ -183,5 +198,5 @@ func SyncDir(fs vfs.FS, dir string) error {
 	if err = d.Sync(); userfile.IsLacking(err) {
 		err = fmt.Errorf("the file system of %s cannot sync a folder, so it cannot keep data through a power cut; use a local disk: %w", dir, err)
 	}
-	return errors.Join(err, d.Close())
+	return errors.Join(markSync(err), d.Close())
 }
