@@ -230,7 +230,25 @@ A tester (a model) who wrote none of these changes compared each with its old fo
 | Three tests that plant wrong rows in the store | As strict. They plant the same rows, and only skip the store's `catchUp` afterwards |
 | Three tests of the value cache | The same sizes and limits. One now bounds the cache's own bytes, where it bounded those of an otherwise empty store |
 | `FuzzPageLists` | As strict. It calls the parser itself, and no longer through a store |
-| `FuzzStateDiff` | **Slightly eased, and not restored.** It makes the same checks and encodes both page lists, but no longer builds the trace of a version edit from the fuzzed state |
+| `FuzzStateDiff` | As strict. It makes the same checks and encodes both page lists. It no longer asks for the trace of a version edit, but never got one: that takes over 512 pages, and its shard has room for 64 |
 | The safeguard "checking values after files were given up" | It is still caught |
 
 Dividing the store removed no test, by name.
+
+## Tests that the testers changed with their own fixes
+
+Another tester (a model) compared each with its old form. None needed restoring.
+
+| Tests | Verdict |
+|---|---|
+| `bringBackTheLog`, in the test of sealers that go back | Right. It gives the word only while that is true, among three nodes, and for a disk that a fault has harmed. The limits and the check for forks are the same |
+| The simulation's `settle`, and `TestNoLostOrEmptyNodeAnswersForOneThatWasAway` | Stricter |
+| The sealers' stand-in nodes | Right. They follow the real keeper's new rule, and so look emptied for longer |
+| `TestTheRightToAFirstStart` | Right. One check is made a day later, since the right that was renewed for then no longer counts a day early. It has two more cases |
+| The fixture of `TestTheHoldEndsOnlyIfThatHelpsAndNothingGentlerWould` | Right. Its leftover is now one that the node holds, and no expectation has changed |
+| `TestAReaderIsToldOfChangesThatPassedWithoutIt`, and `TestAConfirmationCountsOnlyForItsOwnRun` | Stricter. The warning became a stop, which a second try must not pass |
+| `TestAnOfferLeadsToNoOtherFile` | Stricter. It also confirms a step before it compares the other file |
+| `TestAPrimaryThatOffersOnlyAppealedTransactionsLosesTheShard` | It was expected to fail, and left `known_test.go` with its fix |
+| TypeScript's test of a shard with one member left | Stricter: paused members, idle connections and another transaction, within the same ten beats |
+| The upgrade without a dead machine | Right. Today's client does not write to an earlier release, so that release's `import` writes the same records |
+| The writes to versions in the test of history, the stream's proofs, and the proxy of TypeScript's proofs | As strict. The first run at once, the second needs no bound on an inquiry, and the third answers 502 once its seed has closed |
