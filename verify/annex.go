@@ -27,6 +27,8 @@ type Annex struct {
 	Shorter   []PastRetention
 	// Leased are the archived epochs that do not expire for now, because operators are exporting them.
 	Leased []Run
+	// Lessors names those that archives ask for their leases. Only servers read it.
+	Lessors []byte
 	// Archived cuts all keys into pieces, in order. It is empty if the registry has no archive.
 	Archived []Piece
 
@@ -120,6 +122,7 @@ func (a *Annex) Walk(c *codec.C) {
 		walkEpoch(c, &r.Until)
 	})
 	codec.Each(c, &a.Leased, walkRun)
+	c.Bytes(&a.Lessors)
 	codec.Each(c, &a.Archived, func(c *codec.C, p *Piece) {
 		c.Bytes(&p.Lo)
 		codec.Each(c, &p.Runs, walkRun)

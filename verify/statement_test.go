@@ -110,6 +110,7 @@ var statedLeaves = []verify.ShardLeaf{
 
 // No archive has the keys from "t" on.
 var statedAnnex = verify.Annex{
+	Lessors:       []byte("for servers"),
 	EpochInterval: 2 * time.Second, Retention: math.MaxInt64,
 	Shorter: []verify.PastRetention{{For: 4 * time.Second, Until: 4}},
 	Leased:  []verify.Run{{First: 1, End: 2}},

@@ -1,6 +1,7 @@
 package archivist
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,52 +16,14 @@ import (
 
 // This file keeps the lease on which an archive serves reads. wire.Lessors has the argument for it.
 
-// lessorsFile lies beside the volumes. It is one frame.
-const lessorsFile = "lessors"
-
 // maxRenewalPause leaves time for a round in which all sealers are silent, and for one more.
 const maxRenewalPause = time.Second
 
-// A roll says whom an archive asks. It is replaced and never changed.
-type roll struct {
-	// agreed is the list that the ledger was last seen to have, and proposed the one that the reports name. Until
-	// those are the same, the ledger may have either, so a round must satisfy both.
-	agreed, proposed wire.Lessors
-	keepers          []wire.PeerInfo
-}
-
-func (r *roll) Walk(c *codec.C) {
-	c.Version(1)
-	r.agreed.Walk(c)
-	r.proposed.Walk(c)
-	codec.List(c, &r.keepers)
-}
-
-// following returns the roll that follows r, given the sealers' last word.
-func (r roll) following(d *wire.Archives, self wire.Peer) *roll {
-	if listed := d.Find(self).Lessors; listed.Epoch >= r.proposed.Epoch {
-		r.agreed, r.proposed = listed, listed
-	}
-	if r.agreed.Epoch == r.proposed.Epoch && d.Epoch > r.agreed.Epoch && !slices.Equal(r.agreed.Peers, d.Lessors().Peers) {
-		r.proposed = d.Lessors()
-	}
-	r.keepers = slices.Concat(d.Keepers, slices.DeleteFunc(slices.Clone(r.keepers), func(old wire.PeerInfo) bool {
-		return !slices.Contains(r.peers(), old.ID) || slices.ContainsFunc(d.Keepers, func(p wire.PeerInfo) bool { return p.ID == old.ID })
-	}))
-	return &r
-}
-
-func (r *roll) peers() []wire.Peer {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.agreed.Peers, r.proposed.Peers))))
-}
-
-func (r *roll) grants(answered func(wire.Peer) bool) bool {
-	return r.agreed.Grant(answered) && r.proposed.Grant(answered)
-}
-
 // A lease is safe for concurrent use.
 type lease struct {
-	roll atomic.Pointer[roll]
+	// named are the lessors in the annex whose bytes for them are roll. Only the rounds use those two.
+	named wire.Lessors
+	roll  []byte
 	// until is the uptime at which it runs out, and silent has those that did not answer in the last round that failed.
 	until  atomic.Int64
 	silent atomic.Pointer[[]wire.Peer]
@@ -70,29 +33,31 @@ type lease struct {
 }
 
 func (a *Archive) openLease() {
-	saved := new(roll)
-	if !a.load(lessorsFile, saved) {
-		saved = new(roll)
-	}
-	a.lease.roll.Store(saved)
 	a.lease.silent.Store(new([]wire.Peer))
 	a.lease.tried, a.lease.endTrial = context.WithCancel(context.Background())
 }
 
-// followLessors takes up the sealers' last word. A list is on the disk before a report names it, so
-// that a restart asks whomever the ledger has. If it cannot be written, the old one stays.
-func (a *Archive) followLessors() {
-	old := a.lease.roll.Load()
-	next := old.following(a.directory.Load(), a.cfg.Self)
-	if !slices.Equal(codec.Append(nil, old), codec.Append(nil, next)) && a.save(lessorsFile, next) {
-		a.cfg.Learn(next.keepers)
-		a.lease.roll.Store(next)
+// lessors returns those that the newest statement names, and learns where they are. Until one names any, they are the sealers.
+func (a *Archive) lessors() *wire.Lessors {
+	if held := a.statements.Annexed(); held != nil && !bytes.Equal(held.Lists.Lessors, a.lease.roll) {
+		var roll wire.Roll
+		if codec.Decode(held.Lists.Lessors, &roll) != nil {
+			roll = wire.Roll{}
+		}
+		a.cfg.Learn(roll.Keepers)
+		a.lease.named, a.lease.roll = roll.Lessors, held.Lists.Lessors
 	}
+	lessors := a.lease.named
+	if len(lessors.Peers) == 0 {
+		for _, seat := range a.cfg.Sealers() {
+			lessors.Peers = append(lessors.Peers, seat.ID)
+		}
+	}
+	return &lessors
 }
 
 // keepLease renews the lease until ctx ends. It also brings each new statement, since an archive gets no notices (S5).
 func (a *Archive) keepLease(ctx context.Context) {
-	a.cfg.Learn(a.lease.roll.Load().keepers)
 	warnings := newWarnings()
 	for going := true; going; going = wait.For(ctx, min(a.cfg.Settings.EpochInterval/2, maxRenewalPause)) {
 		a.renewLease(ctx)
@@ -103,37 +68,35 @@ func (a *Archive) keepLease(ctx context.Context) {
 	}
 }
 
-// renewLease makes one round. It asks the keepers only if the sealers are not enough.
+// renewLease makes one round. It asks the keepers only if the sealers are not enough, and nobody twice.
+// Any answer may name later lessors, and then only those count.
 func (a *Archive) renewLease(ctx context.Context) {
-	began, r := a.cfg.Uptime(), *a.lease.roll.Load()
-	if len(r.proposed.Peers) == 0 { // It has not had a list of archives in this format.
-		for _, seat := range a.cfg.Sealers() {
-			r.proposed.Peers = append(r.proposed.Peers, seat.ID)
-		}
-	}
-	if len(r.agreed.Peers) == 0 { // While the ledger has no list, a change of the retention waits for the archive itself.
-		r.agreed = r.proposed
-	}
-	answered := map[wire.Peer]bool{}
+	began, asked, answered := a.cfg.Uptime(), map[wire.Peer]bool{}, map[wire.Peer]bool{}
 	has := func(p wire.Peer) bool { return answered[p] }
-	for _, sealers := range []bool{true, false} {
-		group := slices.DeleteFunc(r.peers(), func(p wire.Peer) bool { return p.IsSealer() != sealers })
-		a.askForStatements(ctx, group, answered, func() bool { return r.grants(has) })
+	enough := func() bool { return a.lessors().Grant(has) }
+	for !enough() {
+		group := a.lessors().Without(func(p wire.Peer) bool { return asked[p] })
+		if len(group) == 0 {
+			break
+		} else if slices.ContainsFunc(group, wire.Peer.IsSealer) {
+			group = slices.DeleteFunc(group, func(p wire.Peer) bool { return !p.IsSealer() })
+		}
+		for _, p := range group {
+			asked[p] = true
+		}
+		a.askForStatements(ctx, group, answered, enough)
 	}
 	// The operator's word counts last, so that those who are left have had their say.
-	if r.grants(func(p wire.Peer) bool { return answered[p] || slices.Contains(a.cfg.Lost, p) }) {
+	if lessors := a.lessors(); lessors.Grant(func(p wire.Peer) bool { return answered[p] || slices.Contains(a.cfg.Lost, p) }) {
 		a.lease.until.Store(int64(began + wire.ServingTime))
 	} else {
-		a.lease.silent.Store(new(slices.DeleteFunc(r.peers(), has)))
+		a.lease.silent.Store(new(lessors.Without(has)))
 	}
 }
 
 // askForStatements asks some peers at once, and notes those whose statement the archive then has, or a later one.
 // It returns once that is enough, or nobody else is likely to answer.
 func (a *Archive) askForStatements(ctx context.Context, peers []wire.Peer, answered map[wire.Peer]bool, enough func() bool) {
-	if enough() {
-		return
-	}
 	type answer struct {
 		from  wire.Peer
 		reply *wire.Stated

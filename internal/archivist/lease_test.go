@@ -1,8 +1,6 @@
 package archivist
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,7 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
 // outlastLeases lets the time pass for which every round so far has renewed a lease.
@@ -122,38 +120,6 @@ func TestALyingKeeperNeitherHidesAPurgeNorStopsReads(t *testing.T) {
 	}
 }
 
-// The keepers change from nodes 1 to 3 to nodes 3 to 5, and the archive is cut off at any point.
-func TestAnArchiveAsksWhomeverTheLedgerMayHave(t *testing.T) {
-	self := wire.Archive(1)
-	directory := func(epoch uint64, listed wire.Lessors, keepers ...wire.Peer) *wire.Archives {
-		d := &wire.Archives{Epoch: epoch, All: []wire.ArchiveInfo{{PeerInfo: wire.PeerInfo{ID: self}, ArchiveReport: wire.ArchiveReport{Lessors: listed}}}}
-		for _, p := range keepers {
-			d.Keepers = append(d.Keepers, wire.PeerInfo{ID: p})
-		}
-		return d
-	}
-	r := new(roll)
-	check := func(when string, addresses int, want map[[3]wire.Peer]bool) {
-		for answered, grants := range want {
-			if r.grants(func(p wire.Peer) bool { return slices.Contains(answered[:], p) }) != grants {
-				t.Errorf("%s: the answers of %v grant a lease: want %v", when, answered, grants)
-			}
-		}
-		if len(r.keepers) != addresses {
-			t.Errorf("%s: it has the addresses of %v", when, r.keepers)
-		}
-	}
-	old := wire.Lessors{Peers: []wire.Peer{1, 2, 3}}
-	r = r.following(directory(5, old, 1, 2, 3), self)
-	check("at first", 3, map[[3]wire.Peer]bool{{1, 2}: true, {3, 4, 5}: false})
-	r = r.following(directory(9, old, 3, 4, 5), self)
-	proposed := r.proposed
-	r = r.following(directory(12, old, 4, 5, 6), self)
-	check("while its report may be lost", 6, map[[3]wire.Peer]bool{{1, 2, 3}: false, {3, 4, 5}: false, {2, 3, 4}: true})
-	r = r.following(directory(13, proposed, 3, 4, 5), self)
-	check("in the end", 3, map[[3]wire.Peer]bool{{1, 2, 3}: false, {4, 5}: true})
-}
-
 // A lease needs nothing on the disk, since a restart ends it.
 func TestADiskWhoseWritesHangStopsNoReads(t *testing.T) {
 	w, m := archived(t, 10)
@@ -187,22 +153,45 @@ func TestADiskWhoseWritesHangStopsNoReads(t *testing.T) {
 	w.eventually("the statement is stored", stored)
 }
 
-// The backup names the nodes 1 and 2 as its only keepers. They and the archive then miss a purge, for which others were enough.
-func TestAnArchiveFromAnOldBackupGetsNoLeaseFromFormerKeepers(t *testing.T) {
-	w, m := archived(t, 10)
-	saved := *m.lease.roll.Load()
-	saved.agreed.Peers = []wire.Peer{wire.Sealer(1), 1, 2}
-	saved.proposed = saved.agreed
-	a := m.Archive
+// missChange returns a stopped archive whose disk names the keepers 1 to 3. They have since made way for 4 to 6, and those
+// for 7 to 9. Then the epochs before 6 were purged, and the sealer died. In each former list one keeper has
+// missed the change that ended it, and all have missed what came later.
+func missChange(t *testing.T) (*world, *member) {
+	w, m := archivedAmong(t, 10, readstest.Options{Nodes: 9})
 	m.halt()
-	a.save(lessorsFile, &saved)
-	w.Nodes[0].Deaf, w.Nodes[1].Deaf = true, true
+	for _, first := range []wire.Peer{1, 4} {
+		former := w.Nodes[first-1:][:3]
+		former[0].Deaf = true
+		w.nameKeepers(first+3, first+4, first+5)
+		w.seal()
+		former[1].Deaf, former[2].Deaf = true, true
+	}
 	w.purge(6)
 	w.seal()
-	w.cut(true, wire.Sealer(1), 3)
-	var shown error
-	if m.start().read(t.Context(), 5) == nil {
-		shown = errors.New("it proves an expired epoch")
+	w.SealersDown.Store(true)
+	return w, m
+}
+
+func TestAnArchiveFromAnOldBackupGetsNoLeaseFromFormerKeepers(t *testing.T) {
+	w, m := missChange(t)
+	w.cut(true, 3, 6)
+	for _, unreached := range [][]wire.Peer{{4, 5, 7, 8, 9}, {7, 8, 9}, {8, 9}} {
+		w.cut(true, unreached...)
+		if err := m.start().read(t.Context(), 5); codeOf(err) != httpwire.Unavailable || !strings.Contains(err.Error(), unreached[0].String()) {
+			t.Errorf("without %v: got %v, want a refusal that names them", unreached, err)
+		}
+		m.halt()
+		w.cut(false, unreached...)
 	}
-	known.Bug(t, "former-keepers-give-a-lease", shown)
+}
+
+// One keeper of each former list is enough to lead it on, within its first round.
+func TestAnArchiveThatMissedChangesOfKeepersServesWithoutSealers(t *testing.T) {
+	w, m := missChange(t)
+	w.cut(true, 1, 2, 4, 5, 9)
+	m.start().checkPurged()
+	w.eventually("the statement is stored", func() bool { return m.storedStatement.Load().Epoch == w.epoch() })
+	m.halt()
+	w.cut(true, 3, 6)
+	m.start().checkPurged()
 }

@@ -95,7 +95,6 @@ func (u *upkeep) run(ctx context.Context) {
 		} else {
 			fill()
 		}
-		u.followLessors()
 		u.admitReads()
 		// A sealer that shows no newer epoch than at the last report may be cut off, so the next is asked.
 		err := u.askDirectoryFrom(reportedAt+1, u.report())
@@ -124,7 +123,10 @@ func (u *upkeep) report() *wire.ArchiveReport {
 	r := &wire.ArchiveReport{
 		Next: u.next.Load(), Expired: u.expired, Oldest: u.oldest.Load(),
 		Bytes: u.library.Bytes(), Full: u.library.Room() != nil, OverBudget: u.overBudget.Load(),
-		Lessors: u.lease.roll.Load().proposed,
+		StoredStatement: 1,
+	}
+	if held := u.storedStatement.Load(); held != nil {
+		r.StoredStatement = max(1, held.Epoch)
 	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
 	unopened, _ := u.unopened()

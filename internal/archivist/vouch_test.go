@@ -79,7 +79,7 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 			volumes, err := fs.List(m.cfg.Dir)
 			w.must(err)
 			for _, name := range slices.DeleteFunc(volumes, func(name string) bool {
-				return strings.HasPrefix(name, lessorsFile) || strings.HasPrefix(name, statements.FileName)
+				return strings.HasPrefix(name, statements.FileName)
 			}) {
 				w.must(spoil(fs, fs.PathJoin(m.cfg.Dir, name)))
 			}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
@@ -60,6 +61,7 @@ type member struct {
 	volumeBytes int64
 	memoryBytes int64
 	lost        []wire.Peer
+	located     sync.Map // the peers whose addresses it has learned since its start
 	serving     sync.RWMutex
 	stop        func()
 }
@@ -72,19 +74,31 @@ func newWorld(tb testing.TB, o readstest.Options) *world {
 		Cluster: readstest.New(tb, o), tb: tb, options: o, random: rand.New(rand.NewPCG(1, 2)), states: []map[string]string{{}},
 		directory: wire.Archives{EpochInterval: interval, Retention: wire.DefaultRetention}, members: map[wire.Peer]*member{},
 	}
-	w.RootTime, w.cutOff, w.directory.Sealers = time.Now(), map[wire.Peer]bool{}, []wire.Peer{wire.Sealer(1)}
-	for i := range min(3, len(w.Nodes)) {
-		w.directory.Keepers = append(w.directory.Keepers, wire.PeerInfo{ID: wire.Node(i + 1)})
-	}
+	w.RootTime, w.cutOff = time.Now(), map[wire.Peer]bool{}
+	w.nameKeepers([]wire.Peer{1, 2, 3}[:min(3, len(w.Nodes))]...)
 	return w
+}
+
+// nameKeepers changes the lessors, from the next epoch on.
+func (w *world) nameKeepers(keepers ...wire.Peer) {
+	roll := wire.Roll{Lessors: wire.Lessors{Since: w.epoch() + 1, Peers: append([]wire.Peer{wire.Sealer(1)}, keepers...)}}
+	for _, p := range keepers {
+		roll.Keepers = append(roll.Keepers, wire.PeerInfo{ID: p, Addr: p.String() + ".invalid:1"})
+	}
+	w.Lessors = codec.Append(nil, &roll)
 }
 
 // archived returns a world whose first epochs only one running archive has.
 func archived(tb testing.TB, epochs int) (*world, *member) {
-	w := newWorld(tb, readstest.Options{})
+	return archivedAmong(tb, epochs, readstest.Options{})
+}
+
+func archivedAmong(tb testing.TB, epochs int, o readstest.Options) (*world, *member) {
+	w := newWorld(tb, o)
 	m := w.join(wire.KeyRange{}).start()
 	w.sealRandom(epochs)
 	m.keeps(0, w.epoch())
+	w.eventually("it has stored the newest statement", func() bool { return m.reported().StoredStatement >= w.epoch() })
 	w.closeWindow()
 	return w, m
 }
@@ -167,7 +181,7 @@ func (w *world) join(keys wire.KeyRange) *member {
 		w.members[m.id] = m
 		d.All = append(d.All, wire.ArchiveInfo{
 			PeerInfo: wire.PeerInfo{ID: m.id, URL: "http://" + m.id.String() + ".invalid"}, Keys: keys, Joined: d.WindowStart,
-			ArchiveReport: wire.ArchiveReport{Seen: d.Epoch, Next: d.WindowStart, Lessors: d.Lessors()},
+			ArchiveReport: wire.ArchiveReport{Seen: d.Epoch, Next: d.WindowStart},
 		})
 	})
 	w.tb.Cleanup(m.halt)
@@ -187,11 +201,24 @@ func (m *member) openUnleased() *member {
 	if _, mayBeKilled := disk.(*vfs.MemFS); mayBeKilled {
 		disk = lockless{disk}
 	}
+	m.located.Clear()
 	a, err := Open(Config{
 		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: disk, Dir: m.dir, VolumeBytes: m.volumeBytes,
 		MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
-		Call:    func(to wire.Peer, request wire.Message) (wire.Message, error) { return w.call(m.id, to, request) },
-		Learn:   func([]wire.PeerInfo) {},
+		Call: func(to wire.Peer, request wire.Message) (wire.Message, error) {
+			_, asksStatement := request.(*wire.StatementRequest)
+			if _, located := m.located.Load(to); asksStatement && !located && !to.IsSealer() {
+				return nil, errors.New("its address is unknown")
+			}
+			return w.call(m.id, to, request)
+		},
+		Learn: func(peers []wire.PeerInfo) {
+			for _, p := range peers {
+				if p.Addr != "" {
+					m.located.Store(p.ID, true)
+				}
+			}
+		},
 		Sealers: func() []wire.PeerInfo { return []wire.PeerInfo{{ID: wire.Sealer(1)}} },
 		Lost:    m.lost, Uptime: func() time.Duration { return time.Since(began) + time.Duration(w.skipped.Load()) },
 		Fits: func(int) error { return nil },

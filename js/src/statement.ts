@@ -118,11 +118,12 @@ export class SealedStatement {
     must(equal(hash(annex), this.annex), `this is not the annex of the statement of epoch ${this.epoch}`);
     must(r.u8() === 1, "this is not an annex of version 1");
     const readRuns = () => r.list("runs", () => ({ first: r.varint("an epoch"), end: r.varint("an epoch") }));
-    // The interval, the retentions and the leases are for archives.
+    // The interval, the retentions, the leases and the lessors are for archives.
     r.bigVarint();
     r.bigVarint();
     r.list("retentions", () => [r.bigVarint(), r.varint("an epoch")]);
     readRuns();
+    r.bytes("the lessors");
     const pieces = r.list("pieces", () => ({ lo: r.bytes("a key"), runs: readRuns() }));
     const stepsFrom = r.varint("an epoch");
     const steps = r.list("steps", () => ({

@@ -169,8 +169,9 @@ type ArchiveReport struct {
 	DamagedVolumes uint32
 	// Full says that it waits for room on its disk, and OverBudget that the disk budget cuts the retention short.
 	Full, OverBudget bool
-	// Lessors are those that it asks for its lease. The ledger keeps the latest list.
-	Lessors Lessors
+	// StoredStatement is the epoch of the statement on its disk, or 1 if it has none.
+	// It is zero only for an archive of an earlier release, which serves without a lease.
+	StoredStatement uint64
 }
 
 // Walk implements codec.Walker.
@@ -186,7 +187,7 @@ func (r *ArchiveReport) Walk(c *codec.C) {
 	codec.Uint(c, &r.DamagedVolumes)
 	c.Bool(&r.Full)
 	if c.Bool(&r.OverBudget); release.Six.In(c) {
-		r.Lessors.Walk(c)
+		codec.Uint(c, &r.StoredStatement)
 	}
 }
 
@@ -228,6 +229,8 @@ type ArchiveChange struct {
 	From   Peer
 	// Release brings the window back to its usual length, because a node or sealer is short of room.
 	Release bool
+	// Shown, unless zero, is the epoch of a statement that the former lessor From has stored.
+	Shown uint64
 }
 
 // Walk implements codec.Walker.
@@ -237,7 +240,9 @@ func (a *ArchiveChange) Walk(c *codec.C) {
 	codec.Optional(c, &a.Retain)
 	codec.Optional(c, &a.Report)
 	codec.Uint(c, &a.From)
-	c.Bool(&a.Release)
+	if c.Bool(&a.Release); release.Six.In(c) {
+		codec.Uint(c, &a.Shown)
+	}
 }
 
 // An ArchivesRequest asks a sealer for Archives.
@@ -258,9 +263,6 @@ type Archives struct {
 	Shorter []PastRetention
 	// Leased are the archived epochs that operators are exporting. They do not expire meanwhile.
 	Leased EpochSet
-	// Sealers and Keepers are whom an archive should ask for its lease.
-	Sealers []Peer
-	Keepers []PeerInfo
 }
 
 // Walk implements codec.Walker.
@@ -281,18 +283,7 @@ func (d *Archives) Walk(c *codec.C) {
 		for i := range d.All {
 			codec.Uint(c, &d.All[i].Reached)
 		}
-		codec.Each(c, &d.Sealers, codec.Uint[Peer])
-		codec.List(c, &d.Keepers)
 	}
-}
-
-// Lessors returns those that an archive should have as of d.
-func (d *Archives) Lessors() Lessors {
-	l := Lessors{Epoch: d.Epoch, Peers: slices.Clone(d.Sealers)}
-	for _, p := range d.Keepers {
-		l.Peers = append(l.Peers, p.ID)
-	}
-	return l
 }
 
 // Expired returns the epoch before which some archive has let all expire, though others may

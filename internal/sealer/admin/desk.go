@@ -192,7 +192,7 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if err := checkSpelling(state, a.Invite); err != nil {
 		return nil, err
 	}
-	if change := a.Archive; change != nil && (change.Report != nil || change.Release) {
+	if change := a.Archive; change != nil && (change.Report != nil || change.Release || change.Shown != 0) {
 		return nil, wire.Failf(wire.Denied, "only archives and sealers say that")
 	} else if change != nil {
 		change.EpochInterval = d.Welcome.Settings.EpochInterval

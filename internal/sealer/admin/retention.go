@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/wait"
-	"github.com/shardroot/shardroot/verify"
 )
 
 // This file makes sure that no archive goes on serving by an earlier retention. wire.Lessors has the argument.
@@ -21,6 +21,7 @@ const (
 
 // awaitRetention follows a change of the retention, which has left state. It returns how long it
 // is until no archive can serve without knowing of it. That is zero if each has said that it knows.
+// The lessors must know even then, since an archive's disk may later be restored from a backup.
 func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxNodesWait)
 	defer cancel()
@@ -36,7 +37,7 @@ func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Du
 		}
 		asked[p] = true
 		go func() {
-			got := news{p, d.hasStatement(p, state.Epoch+1)}
+			got := news{p, wire.ShownEpoch(d.Sealer.Ask(p, new(wire.StatementRequest))) > state.Epoch}
 			if got.has || wait.For(ctx, statementPoll) {
 				select {
 				case answers <- got:
@@ -47,24 +48,29 @@ func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Du
 	}
 	var spreadAt time.Time // since when every archive knows, or must learn it to renew its lease
 	for {
-		var unaware, missing, unleased []wire.Peer
-		for _, a := range d.Sealer.State().Archives {
-			if has[a.ID] {
-				continue
-			}
-			unaware = append(unaware, a.ID)
-			if ask(a.ID); len(a.Lessors.Peers) == 0 {
-				unleased = append(unleased, a.ID)
-			}
-			lacking := a.Lessors.Without(func(p wire.Peer) bool { return has[p] })
-			if !a.Lessors.Spread(func(p wire.Peer) bool { return has[p] }) {
-				missing = append(missing, lacking...)
-			}
-			for _, p := range lacking {
-				ask(p)
+		now := d.Sealer.State()
+		if len(now.Archives) == 0 {
+			return 0, nil
+		}
+		var unaware, unleased []wire.Peer
+		for _, a := range now.Archives {
+			if !has[a.ID] {
+				if unaware = append(unaware, a.ID); a.StoredStatement == 0 {
+					unleased = append(unleased, a.ID)
+				}
 			}
 		}
-		spread := len(missing) == 0 && len(unleased) == 0
+		lacking, needed, missing := lessorsLacking(now, has)
+		for _, p := range lacking {
+			ask(p)
+		}
+		// An archive's word counts only from when a restored disk could get no lease without the news.
+		// The first statement to name any lessors may be yet to come.
+		guarded := len(now.Terms) > 0 && len(needed) == 0
+		for i := 0; guarded && i < len(unaware); i++ {
+			ask(unaware[i])
+		}
+		spread := guarded && len(missing) == 0 && len(unleased) == 0
 		if !spread {
 			spreadAt = time.Time{}
 		} else if spreadAt.IsZero() {
@@ -75,13 +81,17 @@ func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Du
 			return 0, nil
 		} else if spread && (ctx.Err() != nil || time.Since(spreadAt) >= d.Welcome.Settings.EpochInterval+time.Second) {
 			return max(0, wire.ServingTime+servingSlack-time.Since(spreadAt)), nil
+		} else if ctx.Err() != nil && !guarded {
+			return 0, wire.Failf(wire.Unavailable, "the change is committed, but an archive that is cut off or restored from a backup could serve by "+
+				"the earlier retention, since %v have not heard of it: start them, or remove those that are gone for good",
+				cmp.Or(wire.Names(needed), "the keepers"))
 		} else if ctx.Err() != nil && len(unleased) > 0 {
 			return 0, wire.Failf(wire.Unavailable, "the change is committed, but %v may still run an earlier release, which would go on "+
 				"serving by the earlier retention: start it with this release, or stop it for good and remove it", wire.Names(unleased))
 		} else if ctx.Err() != nil {
 			return 0, wire.Failf(wire.Unavailable, "the change is committed, but %v may go on serving by the earlier retention, "+
 				"since %v have not heard of it either: start them, or stop the archive for good and remove it",
-				wire.Names(unaware), wire.Names(slices.Compact(slices.Sorted(slices.Values(missing)))))
+				wire.Names(unaware), wire.Names(missing))
 		}
 		select {
 		case got := <-answers:
@@ -92,13 +102,21 @@ func (d *Desk) awaitRetention(ctx context.Context, state *ledger.State) (time.Du
 	}
 }
 
-// hasStatement reports whether p gives the statement of an epoch or of a later one. No signature is checked,
-// since a peer that shows a true one may keep it from the archive all the same.
-func (d *Desk) hasStatement(p wire.Peer, epoch uint64) bool {
-	reply, err := wire.As[*wire.Stated](d.Sealer.Ask(p, new(wire.StatementRequest)))
-	if err != nil {
-		return false
+// lessorsLacking returns all the lessors that lack the news, given who has it. Of those, needed are in terms under which a restored
+// archive could get a lease. missing are in terms under which an archive without the news could get one as it is, and may have been removed.
+func lessorsLacking(s *ledger.State, has map[wire.Peer]bool) (all, needed, missing []wire.Peer) {
+	told := func(p wire.Peer) bool { return has[p] }
+	for _, t := range s.Terms {
+		lacking := slices.DeleteFunc(s.Untold(&t), told)
+		if all = append(all, lacking...); !s.Covers(&t, told, false) {
+			needed = append(needed, lacking...)
+		}
+		held := slices.ContainsFunc(s.Archives, func(a ledger.Archive) bool { return !has[a.ID] && t.MayHold(&a) })
+		if held && !s.Covers(&t, told, true) {
+			missing = append(missing, t.Without(func(p wire.Peer) bool { return has[p] || slices.Contains(t.Onward, p) })...)
+		}
 	}
-	statement, err := verify.ParseStatement(reply.Statement)
-	return err == nil && statement.Epoch >= epoch
+	slices.Sort(needed)
+	slices.Sort(missing)
+	return all, slices.Compact(needed), slices.Compact(missing)
 }

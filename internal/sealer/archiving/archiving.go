@@ -28,6 +28,8 @@ type Config struct {
 	Leader func() wire.Peer
 	// Amend offers a change to the log. It is called from any goroutine.
 	Amend func(wire.Amendment)
+	// Ask puts a request to a peer, or to this sealer. It is called in a job.
+	Ask func(wire.Peer, wire.Message) (wire.Message, error)
 }
 
 // An Office belongs to a sealer's loop, but for TakeReport.
@@ -36,12 +38,15 @@ type Office struct {
 	env       machine.Env
 	config    Config
 	measuring bool
+	asking    map[wire.Peer]bool // former lessors
 	// reportedAt has the epoch in which each archive's report was last offered to the log.
 	reportedAt sync.Map
 }
 
 // New returns an Office that has heard nothing.
-func New(env machine.Env, config Config) *Office { return &Office{env: env, config: config} }
+func New(env machine.Env, config Config) *Office {
+	return &Office{env: env, config: config, asking: map[wire.Peer]bool{}}
+}
 
 // TakeReport offers an archive's report to the log, and returns the list of archives. Any goroutine may call it.
 func (o *Office) TakeReport(s *ledger.State, from wire.Peer, report *wire.ArchiveReport) (*wire.Archives, error) {
@@ -63,6 +68,9 @@ func (o *Office) amend(change wire.ArchiveChange) {
 
 // Sealed is told of each new epoch. During a hold it measures what that costs this sealer, and tells the leader.
 func (o *Office) Sealed(s *ledger.State) {
+	if len(s.Terms) > 0 && o.config.Leader() == o.config.Self {
+		o.followFormerLessors(s)
+	}
 	if s.HeldEpochs == 0 || o.measuring {
 		return
 	}

@@ -80,14 +80,6 @@ func (s *State) Unheld() *State {
 func (s *State) Directory() *wire.Archives {
 	d := &wire.Archives{Epoch: s.Epoch, WindowStart: s.WindowStart(), EpochInterval: s.epochInterval, Retention: s.Retention()}
 	d.Shorter, d.Leased = s.shorter, leasedEpochs(s.leases)
-	for _, seat := range s.Sealers {
-		d.Sealers = append(d.Sealers, seat.ID)
-	}
-	for _, p := range s.Committee.Keepers {
-		if n := s.Node(p); n != nil {
-			d.Keepers = append(d.Keepers, n.PeerInfo)
-		}
-	}
 	usual := s.Interims.Back(s.Epoch, s.WindowEpochs)
 	for _, a := range s.Archives {
 		if s.Format >= release.Five {
@@ -129,11 +121,11 @@ func (l *Ledger) changeArchiving(change *wire.ArchiveChange, invite *wire.Invite
 			if l.Format >= release.Six {
 				a.Reached = max(a.Reached, a.Next, r.Next)
 			}
-			lessors := a.Lessors
-			if a.ArchiveReport = *r; r.Lessors.Epoch <= lessors.Epoch || r.Lessors.Epoch > l.Epoch {
-				a.Lessors = lessors // A late report, or one from an emptied disk, changes nothing.
-			}
+			a.ArchiveReport = *r
 		}
+	}
+	if change.Shown != 0 {
+		l.noteShown(change.From, change.Shown)
 	}
 	if change.Retain == nil {
 		return nil
@@ -153,12 +145,12 @@ func (l *Ledger) addArchive(place wire.PeerInfo, keys wire.KeyRange) (wire.Peer,
 		PeerInfo: place, Keys: keys, Joined: start, ArchiveReport: wire.ArchiveReport{Seen: l.Epoch, Next: start},
 	}})
 	if l.Format >= release.Six {
-		l.editArchive(len(l.Archives) - 1).Lessors = l.Directory().Lessors()
+		l.editArchive(len(l.Archives) - 1).StoredStatement = max(1, l.Epoch)
 	}
 	return place.ID, nil
 }
 
-// convertArchives gives the archives of an earlier format the failure domains of their hosts. Each gets its lessors
+// convertArchives gives the archives of an earlier format the failure domains of their hosts. Each counts as being on a lease
 // only by its own report, since until then it may still run a release that serves without a lease.
 func (l *Ledger) convertArchives() {
 	for i := range l.Archives {

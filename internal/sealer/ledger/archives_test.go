@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -261,24 +260,4 @@ func TestAnArchiveThatSaysLessThanBeforeKeepsItsHold(t *testing.T) {
 	keeps(t, l, p, 1, 5) // Its newest volume cannot be read.
 	sealUntil(t, l, 39+holdEpochs+window, false, 39)
 	sealUntil(t, l, l.Epoch+1, false, l.Epoch+1-window)
-}
-
-func TestOnlyALaterListReplacesAnArchivesLessors(t *testing.T) {
-	l := started(t)
-	p := joinArchive(t, l, wire.KeyRange{})
-	sealUntil(t, l, 10, false, l.WindowStart())
-	want := l.Directory().Lessors().Peers
-	for _, step := range []struct {
-		named wire.Lessors
-		taken bool
-	}{{wire.Lessors{}, false}, {wire.Lessors{Epoch: 8, Peers: []wire.Peer{1}}, true}, {wire.Lessors{Epoch: 7}, false}, {wire.Lessors{Epoch: 11}, false}} {
-		amend(t, l, aboutArchives(wire.ArchiveChange{From: p, Report: &wire.ArchiveReport{Seen: l.Epoch, Lessors: step.named}}), "")
-		if step.taken {
-			want = step.named.Peers
-		}
-		restored, err := Restore(params, codec.Append(nil, &l.State))
-		if err != nil || !slices.Equal(restored.Archives[0].Lessors.Peers, want) {
-			t.Errorf("after a report of %+v: got %+v, want %v (%v)", step.named, l.Archives[0].Lessors, want, err)
-		}
-	}
 }

@@ -30,6 +30,9 @@ type Stating struct {
 	StepsFrom uint64
 	StepsOwed bool
 
+	// Terms has the lists of lessors that could still give an archive a lease, oldest first.
+	Terms []Term
+
 	statement *verify.Statement // without its tree; nil until a seal of format 6
 	annex     []byte
 }
@@ -41,6 +44,7 @@ func (s *Stating) Walk(c *codec.C) {
 	codec.List(c, &s.Steps)
 	codec.Uint(c, &s.StepsFrom)
 	c.Bool(&s.StepsOwed)
+	codec.List(c, &s.Terms)
 	codec.Optional(c, &s.statement)
 	c.Bytes(&s.annex)
 }
@@ -123,7 +127,7 @@ func (l *Ledger) state(e *Seal, before *Head) {
 		s.JudgedFromBeat, s.Annex = max(s.JudgedFromBeat, l.statement.JudgedFromBeat), l.statement.Annex
 	}
 	lists := directory.Annex()
-	lists.StepsFrom, lists.Steps = l.StepsFrom, l.Steps
+	lists.StepsFrom, lists.Steps, lists.Lessors = l.StepsFrom, l.Steps, l.nameLessors()
 	if annex := lists.Bytes(); !bytes.Equal(annex, l.annex) {
 		l.annex, s.Annex = annex, sha256.Sum256(annex)
 	}

@@ -1,16 +1,23 @@
 package e2e
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // askDirectly returns nil if an archive proves a key at an epoch, and otherwise its refusal.
@@ -89,6 +96,68 @@ func TestAnArchiveServesOnALease(t *testing.T) {
 	archive.Command = append(archive.Command, "--lost="+strings.Join(names, ","))
 	restart(func() error { return askDirectly(archive, kept) })
 	check("with --lost")
+}
+
+// The archive is down while two of its four keepers make way for newcomers, and while an epoch is purged.
+func TestAnArchiveFindsTheKeepersThatCameWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	c := Start(t, withArchives(1))
+	archive := c.Archives[0]
+	purged := sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("purged")})
+	awaitArchived(t, c, purged)
+	archive.Kill()
+	for _, domain := range []string{"fifth", "sixth"} {
+		dir := t.TempDir()
+		Spawn(t, "join", dir, c.invite(t, "--domain", domain))
+		Eventually(t, func() error { _, err := registry.ReadMachine(dir); return err })
+	}
+	// The archive's hold would keep the drains waiting.
+	c.Run(t, "", "retain", "--hold", "0s").want(t, 0, "")
+	for _, p := range c.Nodes[:2] {
+		c.Run(t, "", "drain", p.Name).want(t, 0, "is empty")
+	}
+	Eventually(t, func() error {
+		var annexed httpwire.AnnexJSON
+		reply, err := http.Get(c.Nodes[2].URL + httpwire.PathAnnex)
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		var annex verify.Annex
+		var roll wire.Roll
+		err = errors.Join(json.NewDecoder(reply.Body).Decode(&annexed), codec.Decode(annexed.Annex, &annex), codec.Decode(annex.Lessors, &roll))
+		if err != nil || !slices.Equal(roll.Peers, []wire.Peer{wire.Sealer(1), 3, 4, 5, 6}) || annexed.Epoch < roll.Since+10 {
+			return errors.Join(err, fmt.Errorf("the lessors are %+v", roll.Lessors))
+		}
+		return nil
+	})
+
+	// The former keepers have stored the change, so retain no longer needs them.
+	c.Nodes[0].Kill()
+	c.Nodes[1].Kill()
+	c.Run(t, "", "retain", "1s").want(t, 0, "")
+
+	// Only one that the archive knows of is left.
+	c.Sealers[0].Kill()
+	c.Nodes[2].Kill()
+	Check(t, archive.Start())
+	Eventually(t, func() error {
+		err := askDirectly(archive, purged)
+		if err == nil {
+			t.Fatal("it proves the purged epoch")
+		} else if !strings.Contains(err.Error(), "seems to have expired") {
+			return err
+		}
+		reply, err := http.Get(archive.URL + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		if body, _ := io.ReadAll(reply.Body); !strings.Contains(string(body), "archive_serving 1") {
+			return errors.New("it has no lease")
+		}
+		return nil
+	})
 }
 
 // The operator forgets the archive's machine in the full stop. Its release serves without a lease.

@@ -56,9 +56,10 @@ type Cluster struct {
 	Archives *wire.Archives
 	// RootTime, if set, dates the roots in place of the machine's clock.
 	RootTime time.Time
-	// Steps and StepsFrom go into each statement's annex.
+	// Steps, StepsFrom and Lessors go into each statement's annex.
 	Steps     []verify.ClockStep
 	StepsFrom uint64
+	Lessors   []byte
 	// Tamper, if set, changes each Notice on its way.
 	Tamper func(*wire.Notice)
 	// TamperReply, if set, returns what a node gets in place of a sealer's answer.

@@ -68,7 +68,7 @@ func (c *Cluster) state(root *verify.SignedRoot) wire.Stated {
 	}
 	archives.Epoch, archives.WindowStart = root.Epoch, back(c.Settings.WindowEpochs)
 	annex := archives.Annex()
-	annex.Steps, annex.StepsFrom = c.Steps, c.StepsFrom
+	annex.Steps, annex.StepsFrom, annex.Lessors = c.Steps, c.StepsFrom, c.Lessors
 	s := &verify.Statement{
 		Epoch: root.Epoch, Time: root.Time, Checkpoint: root.Checkpoint,
 		Beat: root.Epoch, JudgedFromBeat: back(c.Settings.JudgedLag()), OldestID: back(c.Settings.IDSeals()),
