@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A piped is one run of a watch that prints into a pipe.
@@ -258,4 +259,28 @@ func TestAReaderDoesNotGoByAnothersConfirmations(t *testing.T) {
 	if _, err := c.Register(t.Context(), startPiped(t, path).offer); !errors.As(err, new(*GapError)) {
 		t.Errorf("got %v, want a gap", err)
 	}
+}
+
+// A remote reader loses a step, and the state is then moved, or put back, without the file beside it.
+func TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations(t *testing.T) {
+	path, folder := filepath.Join(t.TempDir(), "state"), t.TempDir()
+	register := func(p *piped) error {
+		c := &Confirmer{Folder: folder}
+		defer c.Close()
+		p.offer.File += "-elsewhere"
+		_, err := c.Register(t.Context(), p.offer)
+		return err
+	}
+	p := startPiped(t, path)
+	check(t, register(p))
+	p.step(1)
+	p.read(100)
+	p.step(1)
+	p.kill()
+	check(t, os.Remove(path+".confirmed"))
+	var shown error
+	if p = startPiped(t, path); register(p) == nil && len(p.log.Unprinted()) == 0 {
+		shown = errors.New("the run repeats no step, and its reader goes on")
+	}
+	known.Bug(t, "copy-goes-on-past-a-gap", shown)
 }
