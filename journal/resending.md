@@ -64,4 +64,6 @@ The start line names the last epoch whose changes the state has passed, and `imp
 | **A file for each state and copy, in the importer's home** | Chosen. It costs each side one more sync for a step |
 
 At first an `import` that could reach the watch went only by the watch's own record of confirmations. But of two imports behind `tee`, the first to start confirms, and in the next run that may be the other.
-So a bookmark now counts wherever there is one. The price is a needless stop if one state is used with the pipe, then with `--into`, and then with the pipe again.
+So a bookmark now counts wherever there is one.
+
+The feed's name and its last change were first kept beside the state, and `--into` had no bookmark. Both [let a copy go on past a gap](bugs/copy-goes-on-past-a-gap.md), which has the options.

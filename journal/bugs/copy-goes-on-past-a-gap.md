@@ -1,5 +1,5 @@
-# A copy can go on past changes that a remote import has lost
-State: open
+# A copy could go on past changes that a remote import had lost
+State: fixed
 Kind: lost data
 Found by: a tester (a model), on real processes
 
@@ -8,16 +8,17 @@ Found by: a tester (a model), on real processes
 1. The state had been moved without its `.confirmed` file.
 2. The user changed to `--into` with the same state.
 
-A new, empty registry that is fed from an old state also gets only the later changes, without a word. The source loses nothing in any of these.
+**Cause.** The feed's name and its last change were kept only in `.confirmed`. A state without that file looked like one of an earlier release, which must go on. And `--into` neither kept nor read a bookmark.
 
-**Cause.** The feed's name and its last change are kept only in `.confirmed`. A state without that file looks like one of an earlier release, which must go on. And `--into` neither keeps nor reads a bookmark.
-
-**What might mend it.** None of these was built.
+**Fix.** They are now an entry of the state's log, and the write that passes a step moves them too. `.confirmed` holds only what may be lost, and counts only for the feed that it names.
+`--into` registers as a reader, with the code and the bookmark of `import`. A state that has never been piped has no feed, so its format and its cost are as before.
 
 | Option | Remarks |
 |---|---|
-| Keep the feed's name and its last change in the state | It mends the first case, and changes a stored format |
-| Have `--into` stop at changes that nobody has confirmed | It cannot see a remote bookmark, so it would also stop after every remote import that ended well |
-| Keep the bookmark in the copy itself | It would mend all three, and the needless stops after runs that were applied in another way. It needs a key that the user has not asked for |
+| Keep the feed's name and its last change in the state | Chosen. It mends the first case. Such a state stays a log when its watch ends, so `client.ParseWatchState` does not read it |
+| Have `--into` stop at changes that nobody has confirmed | Chosen, unless a bookmark shows that the copy has them. It cannot see a remote bookmark, so it also stops once after a remote import that ended well, and says how to go on |
+| Keep the bookmark in the copy itself | It would mend both, and the needless stops after runs that were applied in another way. It needs a key that the user has not asked for |
 
-Test: `TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations` is expected to fail. It has the first case.
+**Limit.** A new, empty registry that is fed from an old state gets only the later changes, unless the state has changes that nobody confirmed. Without a mark in the copy, that looks the same as a copy whose bookmark is gone.
+
+**Test.** `TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations` has the first case, and `TestARemoteImportStopsAtAGapAndSaysHowToFillIt` has both. See also `TestAFeedOutlastsARewriteOfItsLog` and `TestAStateThatIsMovedBesideAnothersConfirmationsRepeatsItsSteps`.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/tools/importer"
-	"github.com/shardroot/shardroot/internal/tools/watchlog"
 )
 
 // importPatience rides out a slow failover, which a long import is likely to meet.
@@ -78,13 +75,7 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	}
 	defer file.Close()
 	if options.Piped = !isRegularFile(file); options.Piped {
-		confirmer := &watchlog.Confirmer{
-			Target: fmt.Sprint(c.Verifier().Key().Fingerprint()),
-			Waits:  func() { a.warn("waiting for the import of the watch's last run to end") },
-		}
-		if home, err := os.UserHomeDir(); err == nil {
-			confirmer.Folder = filepath.Join(home, ".shardroot", "imports")
-		}
+		confirmer := a.confirmer(c)
 		defer confirmer.Close()
 		options.Register = a.registrar(ctx, c, confirmer)
 	}

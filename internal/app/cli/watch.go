@@ -172,6 +172,13 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 			return err
 		}
 	}
+	if w.copy != nil {
+		confirmer := w.confirmer(w.copy)
+		defer confirmer.Close()
+		if err := w.registerCopy(ctx, confirmer); err != nil {
+			return err
+		}
+	}
 	repeats := false
 	if saved != nil {
 		repeats, err = w.repeatsChanges()

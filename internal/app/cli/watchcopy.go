@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/tools/importer"
@@ -59,6 +61,31 @@ func (a *app) outlastEarlierRun(ctx context.Context, to *client.Client) error {
 	return to.AwaitEarlierWrites(ctx)
 }
 
+// confirmer returns the keeper of the bookmarks of the copy that c writes.
+func (a *app) confirmer(c *client.Client) *watchlog.Confirmer {
+	confirmer := &watchlog.Confirmer{
+		Target: fmt.Sprint(c.Verifier().Key().Fingerprint()),
+		Waits:  func() { a.warn("waiting for the import of the watch's last run to end") },
+	}
+	if home, err := os.UserHomeDir(); err == nil {
+		confirmer.Folder = filepath.Join(home, ".shardroot", "imports")
+	}
+	return confirmer
+}
+
+// registerCopy has --into stop at a gap, as an import does.
+func (w *watch) registerCopy(ctx context.Context, confirmer *watchlog.Confirmer) error {
+	err := w.out.RegisterCopy(ctx, confirmer)
+	gap, isGap := errors.AsType[*watchlog.GapError](err)
+	if !isGap {
+		return err
+	} else if gap.End == 0 {
+		return fmt.Errorf("%w. If an import elsewhere has read them, run that pipe once more. If it stops, it names an epoch, and otherwise take the last that it reaches. "+
+			"Then run --into with a new --state, and with --since that epoch in place of --initial", gap)
+	}
+	return fmt.Errorf("%w. %s", gap, adviseOnGap(gap, confirmer.Folder))
+}
+
 // registrar returns the importer.Options.Register of an import that writes with c.
 func (a *app) registrar(ctx context.Context, c *client.Client, confirmer *watchlog.Confirmer) func(json.RawMessage) (func(uint64) error, error) {
 	return func(member json.RawMessage) (func(uint64) error, error) {
@@ -81,7 +108,7 @@ func (a *app) registrar(ctx context.Context, c *client.Client, confirmer *watchl
 }
 
 func adviseOnGap(gap *watchlog.GapError, bookmarks string) string {
-	const again = "Wait a minute for the last import's writes, and run the pipe with a new --state and with --since "
+	const again = "Wait a minute for the last import's writes, and run it again with a new --state and with --since "
 	if gap.End == 0 {
 		return fmt.Sprintf("An import keeps that in %s, which must outlast it. %s%d if you know that they were. Otherwise make the copy anew",
 			cmp.Or(bookmarks, "its home folder"), again, gap.Changed)

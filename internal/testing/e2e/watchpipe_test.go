@@ -133,6 +133,28 @@ func TestARemoteImportStopsAtAGapAndSaysHowToFillIt(t *testing.T) {
 	if out, err := pipe(importing, "state", last, ""); err == nil || !strings.Contains(out, since+" ") {
 		t.Fatalf("got %v and %s, want a stop that names %s", err, out, since)
 	}
+	into := func(home, state string, until uint64) (string, error) {
+		cmd := exec.CommandContext(t.Context(), Binary(t), "--config", from.ConfigPath(), "watch", "--prefix=", fmt.Sprint("--until=", until), "--state", filepath.Join(dir, state), "--into", to.ConfigPath())
+		cmd.Env = append(os.Environ(), "HOME="+home)
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	// Neither --into nor a move of the state is a way past the gap, wherever the bookmark is.
+	for home, want := range map[string]string{dir: since + " ", t.TempDir(): "--since", "": "--since"} {
+		if out, err := into(home, "state", last); err == nil || !strings.Contains(out, want) {
+			t.Fatalf("--into with HOME=%s: got %v and %s, want a stop that names %s", home, err, out, want)
+		}
+	}
+	Check(t, os.Rename(filepath.Join(dir, "state"), filepath.Join(dir, "moved")))
+	if out, err := pipe(importing, "moved", last, ""); err == nil || !strings.Contains(out, since+" ") {
+		t.Fatalf("the moved state: got %v and %s, want a stop that names %s", err, out, since)
+	}
 	succeed(pipe(importing, "new", last, since))
+	// Without a gap, the two ways may take turns.
+	succeed(into(dir, "new", pinnedWrite(t, from, "e", "5")))
+	succeed(pipe(importing, "new", pinnedWrite(t, from, "f", "6"), ""))
+	succeed(into(dir, "new", pinnedWrite(t, from, "g", "7")))
+	succeed(into("", "new", pinnedWrite(t, from, "h", "8")))
+	succeed(into("", "new", pinnedWrite(t, from, "i", "9")))
 	shell{config: to.ConfigPath()}.last(t, 0, "get", "c", fmt.Sprint("--epoch=", pinnedWrite(t, to, "other", "1"))).want(t, "value", "3")
 }

@@ -47,17 +47,12 @@ type Offer struct {
 }
 
 // A watchPart has what an Offer has of the same names.
-type watchPart struct {
-	run, feed                  string
-	changedEnd, unconfirmedEnd uint64
-}
+type watchPart struct{ run, feed string }
 
 func (p *watchPart) Walk(c *codec.C) {
-	c.Magic("confirmations 2\n")
+	c.Magic("confirmations 3\n")
 	c.String(&p.run)
 	c.String(&p.feed)
-	codec.Uint(c, &p.changedEnd)
-	codec.Uint(c, &p.unconfirmedEnd)
 }
 
 type readerPart struct {
@@ -182,11 +177,23 @@ func (c *Confirmer) Register(ctx context.Context, offer Offer) (_ *Registration,
 	if r.bookmark = bookmark; known { // All the earlier runs' lines are in this process.
 		return r, nil
 	}
-	if r.bookmark, err = c.lockBookmark(ctx, offer); err != nil {
+	if err := r.resume(ctx, offer); err != nil {
 		return nil, err
+	}
+	return r, nil
+}
+
+// resume locks the feed's bookmark, and returns a *GapError unless the run begins where the copy is.
+func (r *Registration) resume(ctx context.Context, offer Offer) (err error) {
+	c := r.owner
+	if r.bookmark, err = c.lockBookmark(ctx, offer); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.bookmarks == nil {
+		c.bookmarks = map[string]confirmations{}
+	}
 	c.bookmarks[offer.Feed], r.Inherits = r.bookmark, offer.Repeats
 	// Confirmations may have come from another copy's reader, so they count only for one that has nothing else to go by.
 	needed, last := offer.ChangedEnd, r.bookmark.readBookmark()
@@ -194,9 +201,9 @@ func (c *Confirmer) Register(ctx context.Context, offer Offer) (_ *Registration,
 		needed = offer.UnconfirmedEnd
 	}
 	if last.end < needed {
-		return nil, &GapError{Changed: needed - 1, End: last.end}
+		return &GapError{Changed: needed - 1, End: last.end}
 	}
-	return r, r.writeBookmark(max(last.end, offer.ChangedEnd))
+	return r.writeBookmark(max(last.end, offer.ChangedEnd))
 }
 
 // begin tells the watch that it has a reader, if the file at path could be locked.
@@ -205,7 +212,7 @@ func (r *Registration) begin(path string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.files == nil {
-		c.files, c.bookmarks = map[string]confirmations{}, map[string]confirmations{}
+		c.files = map[string]confirmations{}
 	}
 	c.files[path] = r.file
 	return r.write(0)

@@ -45,6 +45,7 @@ const (
 	kindState = iota // data is the next piece of the log's first state
 	kindPart         // changes are some of the next step's
 	kindStep         // data is how the step changes the state, or empty if the first state has that already
+	kindFeed         // feed replaces the one before
 )
 
 type entry struct {
@@ -52,6 +53,7 @@ type entry struct {
 	data    []byte
 	changes []client.Change
 	step    Step
+	feed    feed
 }
 
 func (e *entry) Walk(c *codec.C) {
@@ -66,6 +68,8 @@ func (e *entry) Walk(c *codec.C) {
 			codec.Int(c, n)
 		}
 		c.Bytes(&e.data)
+	case kindFeed:
+		e.feed.Walk(c)
 	default:
 		c.Fail("unknown kind of entry")
 	}
@@ -183,6 +187,8 @@ func (l *Log) replay() error {
 	err := l.scan(headBytes, l.end, func(e *entry) error {
 		if e.kind == kindState {
 			pieces = append(pieces, e.data)
+		} else if e.kind == kindFeed {
+			l.feed = e.feed
 		} else if len(e.data) > 0 {
 			deltas = append(deltas, e.data)
 		}

@@ -2,6 +2,7 @@ package watchlog
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"io"
 	"io/fs"
@@ -34,7 +35,8 @@ type Output struct {
 	to   io.Writer
 	pipe *os.File // nil unless the reader may confirm steps
 	file confirmations
-	part watchPart
+	run  string
+	copy *Registration // nil unless the watch itself writes a copy
 
 	// Confirmed says that the last run's reader had registered, and so may have applied steps that are unprinted.
 	Confirmed bool
@@ -45,7 +47,7 @@ type Output struct {
 
 // OpenOutput passes the steps that the last run's reader has confirmed. With offers, the reader of a pipe or a socket may confirm this run's.
 func (l *Log) OpenOutput(to io.Writer, offers bool) (_ *Output, err error) {
-	o := &Output{log: l, to: to}
+	o := &Output{log: l, to: to, run: rand.Text()}
 	if l.path == "" {
 		return o, nil
 	}
@@ -57,32 +59,27 @@ func (l *Log) OpenOutput(to io.Writer, offers bool) (_ *Output, err error) {
 	if o.file, err = openConfirmations(l.path, o.pipe != nil); err != nil || o.file.File == nil {
 		return o, err
 	}
-	l.passing = o.notePassing
 	last, reader := o.file.read()
-	if l.state == nil || last.feed == "" {
-		o.part.feed = rand.Text()
+	if l.feed.name == "" || last.feed != l.feed.name { // The file is new, or another state's.
 		return o, nil
 	}
-	o.part, o.Confirmed = last, reader.run != ""
-	if err := l.pass(len(l.unprinted), reader.end); err != nil {
+	o.Confirmed = reader.run != ""
+	if err := l.pass(len(l.unprinted), reader.end, reader.end); err != nil {
 		return o, err
 	}
-	// A crash may have come before the state moved, or the state may have been put back.
-	printedEnd := l.Printed().Signed.Epoch + 1
-	o.part.changedEnd, o.part.unconfirmedEnd = min(o.part.changedEnd, printedEnd), min(o.part.unconfirmedEnd, printedEnd)
-	if reader.end >= o.part.unconfirmedEnd {
-		o.part.unconfirmedEnd = 0
-	}
-	return o, nil
+	return o, l.setFeed(l.feed.after(nil, reader.end)) // A late reader confirms steps that were passed already.
 }
 
-// notePassing makes it durable that the state is about to pass changes, the last of them in an epoch.
-func (o *Output) notePassing(epoch uint64) error {
-	o.part.changedEnd = epoch + 1
-	if _, reader := o.file.read(); reader.end <= epoch {
-		o.part.unconfirmedEnd = epoch + 1
-	}
-	return cmp.Or(o.file.write(&o.part, 0), o.file.Sync())
+// RegisterCopy makes the watch its own reader, which c keeps the bookmark of. Each Print then confirms what it shows,
+// so the copy must have sealed that. It returns a *GapError if the copy may lack changes that the state has passed.
+func (o *Output) RegisterCopy(ctx context.Context, c *Confirmer) error {
+	o.copy = &Registration{owner: c, run: o.run}
+	return o.copy.resume(ctx, o.offer())
+}
+
+func (o *Output) offer() Offer {
+	f := o.log.feed
+	return Offer{Run: o.run, Feed: f.name, ChangedEnd: f.changedEnd, UnconfirmedEnd: f.unconfirmedEnd}
 }
 
 // Close saves nothing.
@@ -98,17 +95,21 @@ func (o *Output) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// Start voids the confirmations of earlier runs, saves the log, and has show write the start line. The offer may be nil.
+// Start saves the log, voids the confirmations of earlier runs, and has show write the start line. The offer may be nil.
 func (o *Output) Start(repeats bool, show func(*Offer) error) (err error) {
 	var offer *Offer
-	if o.part.run = rand.Text(); o.file.File != nil {
-		err = cmp.Or(o.file.write(&o.part, 0), o.file.Sync())
-	}
 	if o.pipe != nil {
-		offer = &Offer{File: o.file.Name(), Run: o.part.run, Repeats: repeats, Feed: o.part.feed, ChangedEnd: o.part.changedEnd, UnconfirmedEnd: o.part.unconfirmedEnd}
+		if o.log.feed.name == "" {
+			err = o.log.setFeed(feed{name: rand.Text()})
+		}
+		offer = new(o.offer())
+		offer.File, offer.Repeats = o.file.Name(), repeats
 	}
 	if err == nil {
 		err = o.log.Save()
+	}
+	if err == nil && o.file.File != nil {
+		err = cmp.Or(o.file.write(&watchPart{o.run, o.log.feed.name}, 0), o.file.Sync())
 	}
 	if err == nil {
 		err = show(offer)
@@ -119,7 +120,9 @@ func (o *Output) Start(repeats bool, show func(*Offer) error) (err error) {
 
 // Print is Log.Print, but a pipe's steps may stay unprinted after they were shown.
 func (o *Output) Print(last uint64, part func(*Step, []client.Change) error, end func(*Step) error) error {
-	if o.pipe == nil {
+	if o.copy != nil {
+		return o.log.show(last, part, end, o.passCopied)
+	} else if o.pipe == nil {
 		return o.log.Print(last, part, end)
 	}
 	if err := o.pass(0); err != nil {
@@ -138,17 +141,26 @@ func (o *Output) Settle() error {
 	return o.log.Settle()
 }
 
+// passCopied moves the bookmark past the step that was shown last, and then the state.
+func (o *Output) passCopied() error {
+	epoch := o.log.Shown().Signed.Epoch
+	if err := o.copy.Confirm(epoch); err != nil {
+		return err
+	}
+	return o.log.pass(o.log.shown, math.MaxUint64, epoch+1)
+}
+
 // pass moves the state past the shown steps that count as printed.
 func (o *Output) pass(patience time.Duration) error {
 	shown := o.log.unprinted[:o.log.shown]
 	if !slices.ContainsFunc(shown, func(s Step) bool { return s.Changes > 0 }) {
-		return o.log.pass(len(shown), math.MaxUint64) // There is nothing to lose.
+		return o.log.pass(len(shown), math.MaxUint64, 0) // There is nothing to lose.
 	}
 	o.plain = o.plain || o.isPlain(patience)
 	if _, reader := o.file.read(); reader.run != "" || !o.plain {
-		return o.log.pass(len(shown), reader.end)
+		return o.log.pass(len(shown), reader.end, reader.end)
 	}
-	return o.log.pass(len(shown), math.MaxUint64)
+	return o.log.pass(len(shown), math.MaxUint64, 0)
 }
 
 // isPlain reports whether the reader has read on past the start line, and has not registered within registerTime.

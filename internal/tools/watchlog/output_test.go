@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A piped is one run of a watch that prints into a pipe.
@@ -278,9 +277,35 @@ func TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations(t *testing.T) {
 	p.step(1)
 	p.kill()
 	check(t, os.Remove(path+".confirmed"))
-	var shown error
-	if p = startPiped(t, path); register(p) == nil && len(p.log.Unprinted()) == 0 {
-		shown = errors.New("the run repeats no step, and its reader goes on")
+	if err := register(startPiped(t, path)); !reflect.DeepEqual(err, &GapError{Changed: 3}) {
+		t.Errorf("got %v, want a gap up to epoch 3", err)
 	}
-	known.Bug(t, "copy-goes-on-past-a-gap", shown)
+}
+
+func TestAFeedOutlastsARewriteOfItsLog(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	p := startPiped(t, path)
+	_, r := p.register()
+	check(t, r.Confirm(2))
+	p.step(2 * slackBytes)
+	want := feed{name: p.offer.Feed, changedEnd: 3}
+	if got := afterCrash(t, p.log).feed; got != want || p.log.recorded > slackBytes {
+		t.Errorf("after it has shrunk to %d bytes: got %+v, want %+v", p.log.recorded, got, want)
+	}
+	check(t, p.Settle())
+	if got := afterCrash(t, p.log).feed; got != want {
+		t.Errorf("after it has settled: got %+v, want %+v", got, want)
+	}
+}
+
+func TestAStateThatIsMovedBesideAnothersConfirmationsRepeatsItsSteps(t *testing.T) {
+	path, other := filepath.Join(t.TempDir(), "state"), filepath.Join(t.TempDir(), "state")
+	p, q := startPiped(t, path), startPiped(t, other)
+	p.step(1)
+	_, r := q.register()
+	check(t, r.Confirm(2))
+	p.kill()
+	q.kill()
+	check(t, os.Rename(path, other))
+	wantPrinted(t, startPiped(t, other).log, math.MaxUint64, "k2 2")
 }

@@ -72,8 +72,7 @@ type Log struct {
 	partChanges   int
 	stateBytes    int // of the whole state in the file
 	buffer        []byte
-	// passing, unless nil, is called before steps with changes count as printed. It gets the epoch of the last.
-	passing func(epoch uint64) error
+	feed          feed
 }
 
 // Open locks and reads the file at path, which need not exist. With an empty path nothing outlasts the Log.
@@ -195,7 +194,7 @@ func (l *Log) create() error {
 		return nil
 	}
 	var data []byte
-	data, l.stateBytes = newLog(l.state)
+	data, l.stateBytes = l.fresh()
 	return l.replace(data)
 }
 
@@ -247,7 +246,7 @@ func (l *Log) showParts(step *Step, part func(*Step, []client.Change) error) err
 // Print saves the steps, and shows those up to the epoch last: each part of a step, and then its end.
 // A crash may make it show the last of them again, which leaves a copy as it is.
 func (l *Log) Print(last uint64, part func(*Step, []client.Change) error, end func(*Step) error) error {
-	return l.show(last, part, end, func() error { return l.pass(l.shown, math.MaxUint64) })
+	return l.show(last, part, end, func() error { return l.pass(l.shown, math.MaxUint64, 0) })
 }
 
 // show is Print for the steps that have not been shown. It leaves it to after, which follows each, to pass them.
@@ -272,21 +271,20 @@ func (l *Log) show(last uint64, part func(*Step, []client.Change) error, end fun
 }
 
 // pass durably counts as printed those of the first n steps that lead to an epoch before end.
-func (l *Log) pass(n int, end uint64) error {
+// Those before confirmedEnd are confirmed. One write of the marks moves both the state and its feed.
+func (l *Log) pass(n int, end, confirmedEnd uint64) error {
 	n = sort.Search(n, func(i int) bool { return l.unprinted[i].To.Epoch >= end })
 	if n == 0 {
 		return nil
 	}
-	for _, step := range slices.Backward(l.unprinted[:n]) {
-		if step.Changes > 0 && l.passing != nil {
-			if err := l.passing(step.To.Epoch); err != nil {
-				return err
-			}
-			break
-		}
+	if err := l.setFeed(l.feed.after(l.unprinted[:n], confirmedEnd)); err != nil {
+		return err
 	}
 	l.marks.printed = l.unprinted[n-1].end + 1
 	l.unprinted, l.shown = slices.Delete(l.unprinted, 0, n), max(0, l.shown-n)
+	if l.marks.saved != l.recorded {
+		return l.Save()
+	}
 	return l.writeMarks()
 }
 
@@ -307,7 +305,7 @@ func (l *Log) shrink() error {
 		l.closeFile()
 		return l.create()
 	}
-	data, stateBytes := newLog(l.state)
+	data, stateBytes := l.fresh()
 	data = slices.Grow(data, carriedBytes)
 	for i := range l.unprinted {
 		step, start := &l.unprinted[i], len(data)
@@ -323,12 +321,14 @@ func (l *Log) shrink() error {
 	return l.replace(data)
 }
 
-// Settle leaves a file that client.ParseWatchState reads, unless steps are yet to be printed.
+// Settle leaves a file that client.ParseWatchState reads, unless steps are yet to be printed or the state has a feed.
 func (l *Log) Settle() error {
 	if l.path == "" || l.file == nil || len(l.unprinted) > 0 {
 		return l.Save()
 	}
-	l.closeFile()
+	if l.closeFile(); l.feed.name != "" {
+		return l.create()
+	}
 	return userfile.Write(l.path, l.state.Bytes(), 0o666)
 }
 
