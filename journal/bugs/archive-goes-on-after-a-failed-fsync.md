@@ -9,4 +9,6 @@ Test: `TestOnlyAFailedFsyncOfTheStatementEndsTheArchive`, `TestAStatementThatIsS
 
 **Fix.** A failed fsync of any of the three files ends the archive. It syncs its folder before it shows a statement that it has found there.
 
+A restarted node had the same fault, since it syncs that folder only when it makes a file. It now syncs it too (`TestAStatementThatANodeShowsAfterARestartOutlastsAPowerCut`).
+
 **An option that was not taken.** A node ends at any failure of that write, but for a full disk or a shortage. An archive may have the only copy of its epochs, so it should go on serving them from a disk that has become read-only.

@@ -47,7 +47,9 @@ func Open(env machine.Env, fs vfs.FS, dir string) (*Service, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.newest.Store(&root)
-	s.statements = statements.Open(fs, dir, env.Log())
+	if err := s.openStatements(fs, dir); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	if held, err := s.statements.Join(&wire.Stated{Statement: root.statement}); err == nil {
 		s.statements.Take(held)
 	}

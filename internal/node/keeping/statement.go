@@ -3,6 +3,8 @@ package keeping
 import (
 	"bytes"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -11,6 +13,19 @@ import (
 
 // This file keeps the newest statement (S5). It is written with each root, and so costs no sync of its own.
 // Only a new annex is fetched and written, with the statement that it came with.
+
+// openStatements takes the stored statement once its name is durable, since the last process may have died before that.
+func (s *Service) openStatements(fs vfs.FS, dir string) error {
+	if s.statements = statements.Open(fs, dir, s.env.Log()); s.statements.Annexed() == nil {
+		return nil
+	}
+	if err := durable.SyncDir(fs, dir); durable.IsFailedSync(err) {
+		return err // R13
+	} else if err != nil {
+		s.statements = statements.New(fs, dir) // The next notice has it fetched again.
+	}
+	return nil
+}
 
 // Statements returns what the node has, which is nothing if s is nil. It may be called from anywhere.
 func (s *Service) Statements() *statements.Holder {

@@ -45,9 +45,12 @@ type Holder struct {
 	changed         chan struct{} // nil unless somebody waits
 }
 
+// New returns a Holder that stores into a folder, and goes by nothing that is there.
+func New(disk vfs.FS, dir string) *Holder { return &Holder{fs: disk, dir: dir} }
+
 // Open returns the Holder of a folder, and blocks. The next fetch replaces a file that cannot be read.
 func Open(disk vfs.FS, dir string, log *slog.Logger) *Holder {
-	h := &Holder{fs: disk, dir: dir}
+	h := New(disk, dir)
 	var stored file
 	data, err := durable.ReadFile(disk, disk.PathJoin(dir, FileName))
 	if err == nil {
