@@ -3,11 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
-
-### Security
-
-- [An archive from an old backup can get its lease from former keepers](bugs/former-keepers-give-a-lease.md)
+## Bugs: open (18)
 
 ### Broken promise
 
@@ -61,7 +57,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (679)
+## Bugs: fixed (682)
 
 ### Lost data
 
@@ -77,6 +73,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
+- [A copy could go on past changes that a remote import had lost](bugs/copy-goes-on-past-a-gap.md)
 - [`watch --into` the watched registry wrote old values over new ones](bugs/copy-into-itself-undoes-writes.md)
 - [A table whose index was damaged was deleted, even if it had the last copies](bugs/damaged-index-deletes-a-table.md)
 - [Archives that were all damaged in one shard's page list did not mend those epochs](bugs/damaged-page-lists-never-mend.md)
@@ -289,6 +286,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A false notice could give a node other ports for good](bugs/false-notice-changes-own-address.md)
 - [Any peer could have a primary replaced each time that it was a little late, by saying that it was dead](bugs/false-word-of-a-dead-primary.md)
 - [Flags and config fields were accepted and then ignored](bugs/flags-taken-and-ignored.md)
+- [An archive from an old backup could get its lease from former keepers](bugs/former-keepers-give-a-lease.md)
 - [One operator could use up all 262,144 revocations, and so escape its own](bugs/full-revocations-block-everything.md)
 - [Nodes took a write key of small order, for which one constant signature fits every write](bugs/k24-small-order-write-key.md)
 - [A node that was paused while sealing stopped takes writes of an expired credential, and they are sealed](bugs/late-notice-admits-expired-credential.md)
@@ -436,6 +434,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary that could feign an excuse could let through only the transactions that are appealed](bugs/accomplice-excuses-a-censor.md)
 - [An annex stayed for good on a sector that read only now and then](bugs/annex-stays-on-a-marginal-sector.md)
 - [An archive served nothing after a start on a disk without free inodes](bugs/archive-cannot-start-without-inodes.md)
+- [An archive went on after a failed fsync, and showed a statement that a power cut could take back](bugs/archive-goes-on-after-a-failed-fsync.md)
 - [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
 - [`--at` failed behind a front that passes only `/v1/`](bugs/at-fails-behind-a-v1-front.md)
 - [`--at` failed if the only seed was an archive, whose handler panicked](bugs/at-fails-from-an-archive-alone.md)
