@@ -3,7 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (18)
+## Bugs: open (19)
+
+### Security
+
+- [A keeper that is restored with an archive can give it a lease for purged epochs](bugs/restored-keeper-gives-a-lease.md)
 
 ### Broken promise
 

@@ -252,3 +252,20 @@ Another tester (a model) compared each with its old form. None needed restoring.
 | TypeScript's test of a shard with one member left | Stricter: paused members, idle connections and another transaction, within the same ten beats |
 | The upgrade without a dead machine | Right. Today's client does not write to an earlier release, so that release's `import` writes the same records |
 | The writes to versions in the test of history, the stream's proofs, and the proxy of TypeScript's proofs | As strict. The first run at once, the second needs no bound on an inquiry, and the third answers 502 once its seed has closed |
+
+## Tests that changed with the lessors in the annex, and with the limit on excuses
+
+Another tester (a model) compared each with its old form. None needed restoring.
+
+| Tests | Verdict |
+|---|---|
+| `TestAnArchiveAsksWhomeverTheLedgerMayHave` and `TestOnlyALaterListReplacesAnArchivesLessors` | Rightly deleted with each archive's own list. The tests of terms and of missed changes of keepers take their place |
+| `TestAnArchiveFromAnOldBackupGetsNoLeaseFromFormerKeepers` | Rightly changed, but to another fault. In the old one all former keepers were deaf from the start, and `retain` would now refuse there, which "former keepers are cut off" checks |
+| `TestRetainReturnsOnlyOnceNoArchiveCanServeByTheOldRetention` | Stricter. One success became a refusal, one refusal has other words, and there are eight more cases |
+| `TestNoOneKeeperCanHideAStatementFromAnArchive` | As strict for the old quorum, and it also checks the new one. Its name is true only of the strict one |
+| The archives' stand-in world, and the test of vouching | Stricter: a keeper cannot be asked until its address is learned. `archived` now waits until the statement is stored, and the spared file of lessors is gone |
+| `TestAPrimaryWhoseAccompliceFeignsABacklogLosesTheShard` | It was expected to fail. The same fault now passes within the same five minutes, and there are two more cases |
+| The two tests in which appeals move no shard | The same loads and limits. They last two minutes, so they now show only that no shard moves before the three |
+| The safeguard "the receipt for a round's offers" | Rightly changed. With the safeguard removed, the test that it named before now passes, and the one that it names now fails in three cases |
+
+TypeScript's test of a shard with one member left was compared again, and is stricter, as said above.

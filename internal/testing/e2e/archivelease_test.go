@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -158,6 +159,36 @@ func TestAnArchiveFindsTheKeepersThatCameWhileItWasDown(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// One of three keepers is down during a purge. The archive and another keeper are then restored, and start with it before the rest.
+func TestAKeeperThatIsRestoredWithAnArchiveGivesItNoLease(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { withArchives(1)(o); o.Nodes = 3 })
+	archive := c.Archives[0]
+	purged := sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("purged")})
+	awaitArchived(t, c, purged)
+	putBack := c.copyDisks(t)
+	startEach(t, c.Processes()...)
+	awaitArchived(t, c, sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("kept")}))
+
+	c.Nodes[2].Kill()
+	c.Run(t, "", "retain", "1s").want(t, 0, "")
+	if askDirectly(archive, purged) == nil {
+		t.Fatal("it proves the purged epoch before it is restored")
+	}
+	for _, p := range c.Processes() {
+		p.Kill()
+	}
+	putBack(archive, c.Nodes[0])
+	startEach(t, c.Nodes[0], c.Nodes[2], archive)
+	var shown error
+	for end := time.Now().Add(time.Minute); shown == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if askDirectly(archive, purged) == nil {
+			shown = errors.New("it proves the purged epoch")
+		}
+	}
+	known.Bug(t, "restored-keeper-gives-a-lease", shown)
 }
 
 // The operator forgets the archive's machine in the full stop. Its release serves without a lease.
