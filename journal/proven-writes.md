@@ -99,3 +99,11 @@ The runs differ by more than the builds do, so all that they show is that a bulk
 | The same | A backup | 32 s | 21 s |
 
 The last two rows missed the 20 s, until [that was fixed](bugs/refusal-waits-for-a-silent-node.md). There a node takes the request and says nothing, so the publisher could not tell a dead shard from a slow failover or a censor, and gave it the time that those need.
+
+## An independent record
+
+A tester (a model) that wrote none of this recorded what Go and TypeScript clients sent and got while five nodes, three sealers and two archives failed, and checked it against the manual's promises.
+It was run again on 055100c6, after the last fix: 43 faults, about 9,000 sealed calls, and no lost, doubled or false outcome. The checker caught all 40 doctored records.
+
+It did not pass whole. Three writes under a kept prefix took 71 to 75 s to end as `refused`, against its limit of 70 s for a call, which was left as it was. Two of the tester's own runs had calls of up to 103 s.
+A write in doubt may now wait for the proof of its refusal after its 54 s of attempts, so the slowest calls are slower than they were.
