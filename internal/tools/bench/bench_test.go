@@ -94,6 +94,20 @@ func TestTransactionsAreWholeInTheirLanes(t *testing.T) {
 	}
 }
 
+func TestTextKeysOfOneTransactionBeginAlike(t *testing.T) {
+	spec := Spec{Seed: 1, Records: 100, Parts: 1, Lanes: 1, WriteRate: 400, Duration: time.Second, Keys: TextKeys([]byte("k/"), 32), TxnShared: 6}
+	ops, seen := slices.Collect(spec.Transactions(4, true).Run[0]), map[string]bool{}
+	for i, op := range ops {
+		if slices.Contains(op.Key, 0) || !slices.Equal(op.Key[:6], ops[i/4*4].Key[:6]) || i%4 > 0 && seen[string(op.Key)] {
+			t.Fatalf("write %d has the key %q, in a transaction that begins with %q", i, op.Key, ops[i/4*4].Key)
+		}
+		seen[string(op.Key)] = true
+	}
+	if len(seen) < 320 {
+		t.Errorf("got %d keys, want 300 inserts and the records that are replaced", len(seen))
+	}
+}
+
 func TestRefusalsAreInfinitelySlow(t *testing.T) {
 	var h histogram
 	for range 98 {
