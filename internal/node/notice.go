@@ -38,6 +38,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		newcomers = replication.AppendNewcomers(newcomers, sh, &was, &m.Shards[i].ShardState)
 		changed = n.setState(sh, was, &m.Shards[i].ShardState) || changed
 	}
+	n.timeline.Sealed(m.Epoch, m.Age)
 	if changed {
 		n.shards.Reorder()
 		n.peers.Meet()

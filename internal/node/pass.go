@@ -22,6 +22,7 @@ func (n *Node) advanceTouched() {
 	for n.shards.AnyTouched() || n.intake.Returned() {
 		for _, s := range n.shards.TakeTouched() {
 			n.advance(s)
+			n.timeline.Observe(s)
 			n.parts.Count(s)
 			n.links.CountFinished(s)
 		}
@@ -117,5 +118,6 @@ func (n *Node) run(jobs []recovery.Job) {
 func (n *Node) releaseAnswers() {
 	if !n.readers.Behind() {
 		n.intake.Release()
+		n.timeline.Readable()
 	}
 }

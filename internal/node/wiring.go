@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/space"
 	"github.com/shardroot/shardroot/internal/node/terms"
+	"github.com/shardroot/shardroot/internal/node/timeline"
 	"github.com/shardroot/shardroot/internal/node/txn"
 	"github.com/shardroot/shardroot/internal/node/upkeep"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -119,6 +120,7 @@ func (n *Node) connectReports() {
 	n.complaints = complaints.New(complaints.Config{
 		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Late: n.strain.Late, Delay: n.queue.Delay,
 	})
+	n.timeline = timeline.New(n.env, n.shards)
 	n.lags = lagging.NewMeter(n.env, n.session, n.shards, n.peers, n.recovery.PinTooLarge)
 	n.hold = hold.NewMeter(n.env, n.store, n.reads.EpochFileBytes)
 }

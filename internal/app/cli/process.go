@@ -63,7 +63,7 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 	flags.StringVar(&options.Bind, "bind", "", "the `address` to listen on (default: all, or loopback if its own address is)")
 	flags.StringVar(&options.PeerProxy, "peer-proxy", "", "dial this `address` in place of every peer, for fault tests")
 	flags.IntVar(&options.ProfilePort, "pprof-port", 0, "serve Go profiles on this loopback `port`")
-	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, logLevelUsage)
 	if role == pki.Sealer || role == pki.Archive {
 		word.add(flags)
 	}
@@ -77,6 +77,7 @@ type serveFlags struct {
 	resources   daemon.Resources
 	bind        string
 	profilePort int
+	level       slog.Level
 	word        override
 }
 
@@ -84,6 +85,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	addResourceFlags(flags, &f.resources)
 	flags.StringVar(&f.bind, "bind", "", "the `address` to listen on (default: all, or loopback if the machine's own address is)")
 	flags.IntVar(&f.profilePort, "pprof-port", 0, profilePortsUsage)
+	flags.TextVar(&f.level, "log-level", slog.LevelInfo, logLevelUsage)
 }
 
 func serveCommand(a *app) *cobra.Command {
@@ -123,13 +125,13 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	}
 	commandLines := daemon.CommandLines(binary, folders, f.resources, f.profilePort)
 	for i := range commandLines {
-		commandLines[i] = append(commandLines[i], "--bind="+f.bind, fmt.Sprint("--json=", a.json))
+		commandLines[i] = append(commandLines[i], "--bind="+f.bind, "--log-level="+f.level.String(), fmt.Sprint("--json=", a.json))
 		if folders[i].Role() == pki.Sealer || folders[i].Self.ID.IsArchive() {
 			commandLines[i] = append(commandLines[i], f.word.args()...)
 		}
 	}
 	output := a.stderr // Each process has a queue of its own in front of it.
-	log := a.logger(slog.LevelInfo)
+	log := a.logger(f.level)
 	if unlocked != nil {
 		log.Error("the machine's folder takes no writes, so only processes on volumes of their own can run", "folder", dir, "err", unlocked)
 	}
@@ -145,7 +147,10 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	return nil
 }
 
-const profilePortsUsage = "serve Go profiles on loopback, one `port` for each process from this one up, nodes first"
+const (
+	profilePortsUsage = "serve Go profiles on loopback, one `port` for each process from this one up, nodes first"
+	logLevelUsage     = "the least `level` to log: debug, info, warn or error"
+)
 
 // logger returns a structured log on standard error, in JSON with --json. From then on
 // the program outlives the reader of that, and does not wait for one that has stalled.
