@@ -293,3 +293,5 @@ func (e *liveEnv) Parallel(n int, f func(int)) {
 	}
 	all.Wait()
 }
+
+func (*liveEnv) Do(_ machine.Class, piece func()) { piece() }

@@ -58,6 +58,13 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 	}
 }
 
+// Do implements machine.Env.
+func (j *jobs) Do(class machine.Class, piece func()) {
+	done := make(chan struct{})
+	j.post(func() { j.Go(class, piece, func() { close(done) }) })
+	<-done
+}
+
 // Parallel implements machine.Env. The caller works through the items itself,
 // so it never waits for a turn. Others join in as turns come free, and give
 // theirs back after each item, so a long list starves no other job. They yield, since

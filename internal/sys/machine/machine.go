@@ -55,6 +55,16 @@ const (
 	Pressing
 )
 
+// The classes by what they are for.
+const (
+	// Batch is the computing of writes.
+	Batch = Bulk
+	// Upkeep is work that nobody waits for.
+	Upkeep = Patient
+	// Vital is upkeep that service waits for.
+	Vital = Pressing
+)
+
 // ClassFor returns the class of a job that must start at once, and goes through so many bytes of writes.
 // Yielding takes a change of threads, which is worth it only for work of a millisecond or so.
 func ClassFor(bytes int64) Class {
@@ -93,6 +103,8 @@ type Env interface {
 
 	// Go runs work off the loop, and then done on the loop. Loop only.
 	Go(class Class, work, done func())
+	// Do runs a piece of work in a class, and waits for it. Inside Urgent jobs and Answer only.
+	Do(class Class, piece func())
 	// Parallel calls f(0) to f(n-1) on as many cores as there are, and waits.
 	// Inside jobs only.
 	Parallel(n int, f func(i int))

@@ -48,6 +48,9 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	})
 }
 
+// Do implements machine.Env.
+func (b *boot) Do(_ machine.Class, piece func()) { piece() }
+
 func (w *World) idleJob() *job {
 	if n := len(w.idle); n > 0 {
 		j := w.idle[n-1]

@@ -111,6 +111,12 @@ func (e *Env) Go(class machine.Class, work, done func()) {
 	})
 }
 
+// Do implements machine.Env.
+func (e *Env) Do(class machine.Class, piece func()) {
+	e.Classes = append(e.Classes, class)
+	piece()
+}
+
 // Parallel implements machine.Env.
 func (*Env) Parallel(n int, f func(i int)) {
 	for i := range n {
