@@ -35,6 +35,25 @@ func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
 	return nil, wire.Failf(wire.Invalid, "an archive does not answer a %T", request)
 }
 
+// AnswerNode serves a node that has lost a shard. Like a reader, it gets nothing that has expired.
+func (a *Archive) AnswerNode(request wire.Message) (wire.Message, error) {
+	var pull *wire.Pull
+	switch r := request.(type) {
+	case *wire.PagesRequest:
+		pull = &r.Pull
+	case *wire.RecordsRequest:
+		pull = &r.Pull
+	default:
+		return nil, wire.Failf(wire.Denied, "an archive does not answer a node's %T", request)
+	}
+	if err := a.leaseRefusal(); err != nil {
+		return nil, wire.Failf(wire.Unavailable, "%v", err)
+	} else if pull.Base != nil || !a.serves(pull.Cut.Epoch) {
+		return nil, wire.Failf(wire.NotHeld, "%v does not serve epoch %d", a.cfg.Self, pull.Cut.Epoch)
+	}
+	return a.Answer(request)
+}
+
 // fromAny returns the answer of the first volume with an epoch that gives one. It prefers those that reach
 // back to since, as a volume's first epoch has no deletions. The refusal is NotHeld only if each of them says that.
 func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire.Message, error)) (wire.Message, error) {

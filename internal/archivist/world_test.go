@@ -320,7 +320,11 @@ func (w *world) answer(from, to wire.Peer, request wire.Message) (wire.Message, 
 		if m.Archive == nil {
 			return nil, errDown
 		}
-		reply, err := m.Answer(request)
+		answer := m.Answer
+		if !from.IsArchive() && !from.IsSealer() {
+			answer = m.AnswerNode
+		}
+		reply, err := answer(request)
 		if _, ok := errors.AsType[*wire.Failure](err); err != nil && !ok {
 			err = wire.Failf(wire.Unavailable, "%v", err)
 		}

@@ -14,11 +14,14 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/archivist"
+	"github.com/shardroot/shardroot/internal/archivist/rescue"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
+	"github.com/shardroot/shardroot/internal/tools/backup"
 )
 
 // This file runs an archive, and what nodes and sealers do for archives beside their loops.
@@ -71,8 +74,26 @@ func (archiveMachine) Tick()                           {}
 func (m archiveMachine) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
 	if r, ok := request.(*wire.VouchRequest); ok && from.IsSealer() {
 		return m.archive.Vouch(r)
+	} else if !from.IsSealer() && !from.IsArchive() {
+		return m.archive.AnswerNode(request)
 	}
 	return m.archive.Answer(request)
+}
+
+// lastResort returns where a node turns for a shard that no holder gives: an export that it was given, and the archives.
+func (p *process) lastResort(spares *backup.Spares) func(*wire.ShardState, func(repair.Call) error) bool {
+	archives := &rescue.Archives{
+		Self: p.Self.ID, Learn: p.env.Learn, Call: p.env.Call, Now: time.Now, Log: p.Log,
+		List: func() (*wire.Archives, error) {
+			if service := p.gate.reads.Load(); service != nil {
+				return service.Archives()
+			}
+			return nil, errStarting
+		},
+	}
+	return func(state *wire.ShardState, run func(repair.Call) error) bool {
+		return spares.Repair(state, run) || archives.Repair(state, run)
+	}
 }
 
 // answerArchive gives a node's answer to an archive, which reaches only its read path.

@@ -48,7 +48,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, PageRecords: p.Settings.PageRecords, Log: p.Log}
 	sealed, grown := make(chan struct{}), make(signal, 1)
 	n, err := p.newNode(ctx, disk, node.Config{
-		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
+		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: p.lastResort(spares),
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor, CPU: p.env.cpu,
 		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within, Grown: grown.raise,
 	})

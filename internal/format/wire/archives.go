@@ -364,6 +364,13 @@ func (d *Archives) Keeping(key []byte, epoch uint64) []PeerInfo {
 	return slices.Concat(up[first:], up[:first], down)
 }
 
+// MayHave reports whether an archive that is up keeps a shard's keys at some epoch since its cut was sealed.
+func (d *Archives) MayHave(shard KeyRange, sealed uint64) bool {
+	return slices.ContainsFunc(d.All, func(a ArchiveInfo) bool {
+		return d.Up(&a) && a.Keys.Overlaps(shard.Lo, shard.Hi) && len(a.Kept.Within(Epochs{sealed, NoEpoch})) > 0
+	})
+}
+
 // Pieces cuts keys at the bounds of the archives' ranges, so that each archive has all of a piece or none.
 func (d *Archives) Pieces(keys KeyRange) (pieces []KeyRange) {
 	for {

@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+)
+
+// awaitStored waits until every archive has all that is sealed.
+func awaitStored(t *testing.T, c *Cluster) {
+	t.Helper()
+	root, err := c.Client.Root(t.Context())
+	Check(t, err)
+	awaitArchives(t, c, func(_ uint64, archives []client.Archive) bool {
+		return !slices.ContainsFunc(archives, func(a client.Archive) bool {
+			return len(a.Epochs) == 0 || a.Epochs[len(a.Epochs)-1].Last < root.Epoch
+		})
+	})
+}
+
+func TestShardsThatLostEveryReplicaComeBackFromAnArchive(t *testing.T) {
+	t.Parallel()
+	const shards = 6
+	c := Start(t, func(o *devcluster.Options) {
+		o.Nodes, o.Sealers, o.Archives = 3, 1, 1
+		o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords, o.Spec.Scaling.MaxShards = 1, 16, 4, shards
+	})
+	sealAll(t, c.Client, numbered("q/", 500))
+	c.awaitShards(t, func(s *client.Status) bool { return s.Shards == shards })
+	sealOne(t, c, client.Write{Key: []byte("q/0007"), Delete: true})
+	// The publisher of these two never heard that they were sealed.
+	unheard := []client.Write{{Key: []byte("counter"), Value: []byte("1")}, {Key: []byte("q/lock"), Value: []byte("mine"), IfAbsent: true}}
+	first, err := c.Client.Write(t.Context(), unheard...)
+	Check(t, err)
+	sealOne(t, c, client.Write{Key: []byte("counter"), Value: []byte("2")})
+	want := contents(t, c.Client)
+	awaitStored(t, c)
+
+	for _, p := range c.Nodes {
+		p.Kill()
+	}
+	for _, p := range c.Nodes {
+		Check(t, os.RemoveAll(p.DataDir))
+	}
+	c.Restart(t, c.Nodes...)
+	if got := contents(t, c.Client); !maps.Equal(got, want) || len(want) != 501 {
+		t.Fatalf("got %d records, want the %d that were sealed", len(got), len(want))
+	}
+
+	for i := range unheard {
+		unheard[i].RetryOf = first[i].ID
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	retried, _ := Open(t, c.ConfigPath()).Write(ctx, unheard...)
+	for i, r := range retried {
+		if first[i].Outcome != client.Sealed || r.Outcome != client.Unknown {
+			t.Errorf("%s: got %+v and then %+v, want sealed and then unknown", unheard[i].Key, first[i], r)
+		}
+	}
+	sealOne(t, c, client.Write{Key: []byte("q/new"), Value: []byte("v")})
+	want["q/new"] = "v"
+	if got := contents(t, c.Client); !maps.Equal(got, want) || len(retried) != len(unheard) {
+		t.Errorf("after the retries the counter is %q, want 2", got["counter"])
+	}
+}
+
+func TestAShardWhoseMachinesAreGoneMovesToOthersFromAnArchive(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) {
+		o.Nodes, o.Sealers, o.Archives, o.Spec.Shards, o.Spec.Scaling.ReplaceAfter = 12, 1, 1, 4, 5*time.Second
+	})
+	seal(t, c.Client, 0, 200)
+	sealOne(t, c, client.Write{Key: []byte("\xff"), Value: []byte("last")})
+	want := contents(t, c.Client)
+	awaitStored(t, c)
+	_, holders := c.Holders(t, []byte("\xff"))
+	for _, p := range holders {
+		p.Kill()
+	}
+	Eventually(t, func() error {
+		if _, now := c.Holders(t, []byte("\xff")); slices.ContainsFunc(now, func(p *devcluster.Process) bool { return slices.Contains(holders, p) }) {
+			return fmt.Errorf("the shard is still on %v", now[0].Name)
+		}
+		return nil
+	})
+	sealOne(t, c, client.Write{Key: []byte("\xff\xff"), Value: []byte("new")})
+	want["\xff\xff"] = "new"
+	if got := contents(t, c.Client); !maps.Equal(got, want) {
+		t.Errorf("got %d records, want the %d that were sealed", len(got), len(want))
+	}
+}
