@@ -95,7 +95,7 @@ func (a *Archive) renewLease(ctx context.Context) {
 }
 
 // askForStatements asks some peers at once, and notes those whose statement the archive then has, or a later one.
-// It returns once that is enough, or nobody else is likely to answer.
+// A stale statement is taken, but not noted. It returns once that is enough, or nobody else is likely to answer.
 func (a *Archive) askForStatements(ctx context.Context, peers []wire.Peer, answered map[wire.Peer]bool, enough func() bool) {
 	type answer struct {
 		from  wire.Peer
@@ -114,7 +114,7 @@ func (a *Archive) askForStatements(ctx context.Context, peers []wire.Peer, answe
 	for left := len(peers); left > 0 && !enough(); left-- {
 		select {
 		case got := <-answers:
-			answered[got.from] = got.err == nil && a.takeStated(got.reply) == nil
+			answered[got.from] = got.err == nil && a.takeStated(got.reply) == nil && !got.reply.Stale
 		case <-ctx.Done():
 			return
 		}
@@ -126,6 +126,6 @@ func (a *Archive) leaseRefusal() error {
 	if a.cfg.Uptime() < time.Duration(a.lease.until.Load()) {
 		return nil
 	}
-	return fmt.Errorf("this archive cannot tell what has expired, since it reaches neither most sealers nor most keepers; "+
-		"it waits for %s, and if those are gone for good, start it with --lost and their names", cmp.Or(wire.Names(*a.lease.silent.Load()), "their answers"))
+	return fmt.Errorf("this archive cannot tell what has expired, since it reaches neither most sealers "+
+		"nor most keepers that have heard from one since they started; it waits for %s, and if those are gone for good, start it with --lost and their names", cmp.Or(wire.Names(*a.lease.silent.Load()), "their answers"))
 }

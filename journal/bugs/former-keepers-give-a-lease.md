@@ -24,4 +24,4 @@ It then proved the purged epochs, until one of those that answered it had heard 
 
 **Limits.** A restored archive can still get a lease from most of a list that were removed while cut off and still run. So it can from a lying keeper, if its list has an odd length and the rest of a bare majority are cut off.
 To rule out either, `retain` would have to wait for machines that may be dead. The manual states both.
-An honest keeper that is restored too can take the liar's place, and fewer than most need have been removed. [That remainder is open](restored-keeper-gives-a-lease.md).
+An honest keeper that was restored too could take the liar's place. [That is since fixed](restored-keeper-gives-a-lease.md).

@@ -14,6 +14,8 @@ import (
 // ServingTime after it has asked enough of its lessors for their statements. A change of the retention waits until so many
 // of them have its statement that every later round meets one, and then until the leases of earlier rounds have run out.
 //
+// A lessor's own disk may be restored too. So after a start a sealer gives no statement, and a keeper none that counts, until it has caught up.
+//
 // Lessors change, and an archive's disk may be restored from any time. So each statement names the lessors, and a round counts
 // only by the list in the newest statement that the archive has at its end. The ledger keeps a former list, and a change of the
 // retention waits for it too, until so many of that list have a later statement that every round under it meets one of them.

@@ -38,6 +38,8 @@ type Stated struct {
 	Statement []byte // a verify.SignedStatement
 	Annex     []byte
 	Shards    []StatedShard // by ascending number
+	// Stale says that a node has had no statement from a sealer since it started. Its disk may have gone back, so this gives no lease.
+	Stale bool
 }
 
 // Walk implements codec.Walker.
@@ -45,6 +47,7 @@ func (m *Stated) Walk(c *codec.C) {
 	c.Bytes(&m.Statement)
 	c.Bytes(&m.Annex)
 	codec.List(c, &m.Shards)
+	c.Bool(&m.Stale)
 }
 
 // A StatedShard is what verify.Statement.CheckShard takes.

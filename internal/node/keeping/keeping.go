@@ -32,6 +32,7 @@ type Service struct {
 
 	statements *statements.Holder
 	fetching   bool
+	firstEpoch atomic.Uint64 // of the first statement that a sealer gave this boot
 }
 
 // Open reads the keeper's files in a node's folder, and blocks.
@@ -102,7 +103,7 @@ func (*Service) TickDue() time.Duration { return math.MaxInt64 }
 // Answer implements machine.Machine.
 func (s *Service) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
 	if r, ok := request.(*wire.StatementRequest); ok {
-		return s.statements.Answer(r)
+		return s.answerStatement(r)
 	}
 	return nil, wire.Failf(wire.Denied, "a keeper does not answer a %T", request)
 }

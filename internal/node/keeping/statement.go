@@ -45,9 +45,20 @@ func (s *Service) Noticed(sealer wire.Peer, n *wire.Notice) {
 	if err != nil || held.Epoch != n.Epoch {
 		return
 	}
+	s.firstEpoch.CompareAndSwap(0, n.Epoch)
 	if s.statements.Take(held); held.Lists == nil {
 		s.env.Post(func() { s.fetchAnnex(sealer) })
 	}
+}
+
+// answerStatement may be called from anywhere.
+func (s *Service) answerStatement(r *wire.StatementRequest) (*wire.Stated, error) {
+	first, held := s.firstEpoch.Load(), s.statements.Annexed() // The answer is no older than this.
+	reply, err := s.statements.Answer(r)
+	if err == nil {
+		reply.Stale = first == 0 || held == nil || held.Epoch < first
+	}
+	return reply, err
 }
 
 // fetchAnnex asks once. After a failure the next notice asks again, so a node never asks more often than it is told.

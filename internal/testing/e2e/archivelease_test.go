@@ -17,7 +17,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -164,15 +163,25 @@ func TestAnArchiveFindsTheKeepersThatCameWhileItWasDown(t *testing.T) {
 // One of three keepers is down during a purge. The archive and another keeper are then restored, and start with it before the rest.
 func TestAKeeperThatIsRestoredWithAnArchiveGivesItNoLease(t *testing.T) {
 	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { withArchives(1)(o); o.Nodes = 3 })
-	archive := c.Archives[0]
+	restoreWithAnArchive(t, func(c *Cluster) []*devcluster.Process { return c.Nodes })
+}
+
+func TestASealerThatIsRestoredWithAnArchiveGivesItNoLease(t *testing.T) {
+	t.Parallel()
+	restoreWithAnArchive(t, func(c *Cluster) []*devcluster.Process { return c.Sealers })
+}
+
+// restoreWithAnArchive starts two of three lessors beside a restored archive. One is restored too, and the other has missed a purge.
+func restoreWithAnArchive(t *testing.T, lessorsOf func(*Cluster) []*devcluster.Process) {
+	c := Start(t, func(o *devcluster.Options) { withArchives(1)(o); o.Nodes, o.Sealers = 3, 3 })
+	archive, lessors := c.Archives[0], lessorsOf(c)
 	purged := sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("purged")})
 	awaitArchived(t, c, purged)
 	putBack := c.copyDisks(t)
 	startEach(t, c.Processes()...)
 	awaitArchived(t, c, sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("kept")}))
 
-	c.Nodes[2].Kill()
+	lessors[2].Kill()
 	c.Run(t, "", "retain", "1s").want(t, 0, "")
 	if askDirectly(archive, purged) == nil {
 		t.Fatal("it proves the purged epoch before it is restored")
@@ -180,15 +189,23 @@ func TestAKeeperThatIsRestoredWithAnArchiveGivesItNoLease(t *testing.T) {
 	for _, p := range c.Processes() {
 		p.Kill()
 	}
-	putBack(archive, c.Nodes[0])
-	startEach(t, c.Nodes[0], c.Nodes[2], archive)
-	var shown error
-	for end := time.Now().Add(time.Minute); shown == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	putBack(archive, lessors[0])
+	startEach(t, lessors[0], lessors[2], archive)
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if askDirectly(archive, purged) == nil {
-			shown = errors.New("it proves the purged epoch")
+			t.Fatal("it proves the purged epoch")
 		}
 	}
-	known.Bug(t, "restored-keeper-gives-a-lease", shown)
+	startEach(t, slices.DeleteFunc(c.Processes(), func(p *devcluster.Process) bool { return p == lessors[0] || p == lessors[2] || p == archive })...)
+	sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("back")})
+	c.Run(t, "", "retain", "30d").want(t, 0, "")
+	later := sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("later")})
+	Eventually(t, func() error {
+		if askDirectly(archive, purged) == nil {
+			t.Fatal("it proves the purged epoch once the others are back")
+		}
+		return askDirectly(archive, later)
+	})
 }
 
 // The operator forgets the archive's machine in the full stop. Its release serves without a lease.
