@@ -36,6 +36,8 @@ type pending struct {
 	turns *shardTurns // of which it holds one, unless nil
 	table *routing.Table
 	route *routing.Route // its key's, in table
+	// sentBy is the route by which it last left, or nil.
+	sentBy *routing.Route
 
 	patience
 	queuedAt time.Duration // when it entered its lane
@@ -55,6 +57,8 @@ type pending struct {
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
 	detours, firstDetour uint8
+	losses               uint8 // of its attempts with their streams, counted up to two
+	onTrial              bool  // the budget of retries has paid for this attempt
 }
 
 // A verdict is how one attempt ended.
@@ -166,7 +170,9 @@ func (p *pending) withTerm(use func(*term)) {
 // record notes how an attempt ended, and reports whether to make another.
 func (p *pending) record(v verdict, each time.Duration, date outcomes.Date) (retry bool) {
 	p.last = v
-	p.attempts++
+	if p.attempts++; v.reason == Unreachable && v.outcome != Refused {
+		p.losses = min(p.losses+1, 2)
+	}
 	// A deadline that was kept on purpose says nothing of the attempt but that the shard is back.
 	revived := v.reason == Expired && p.hopeless
 	if p.isPart() {
@@ -214,9 +220,18 @@ func (p *pending) record(v verdict, each time.Duration, date outcomes.Date) (ret
 	return (v.reason == Unreachable && !p.inDoubt && !overdue || v.reason == Forbidden && !t.live) && each > 0 && p.detours <= maxDetours
 }
 
+// mayWait reports whether record would still want another attempt, if the last had ended only now.
+func (p *pending) mayWait(each time.Duration, date outcomes.Date, at time.Duration) (may bool) {
+	p.withTerm(func(t *term) {
+		may = !date.IsAging(p.id().Epoch) && !p.last.reason.isObjection() && at < p.giveUpAt(each) &&
+			(at < p.startedAt+each || !p.last.showsShardDown(t.deadline, date))
+	})
+	return may
+}
+
 // leave readies p for a signature, and returns the deadline for that. On a slow link it gets a far one in any case.
 func (p *pending) leave(date outcomes.Date, slow bool) (deadline uint64) {
-	if p.isPart() {
+	if p.sentBy = p.route; p.isPart() {
 		return p.part.leave(date, slow, p.last.reason == Conflict)
 	}
 	if !p.left && p.ID.Epoch+maxIDEpochLag < date.Epoch {

@@ -322,7 +322,7 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 	}
 	if batched {
 		a.Start = func(ctx context.Context, n *remote.Node, patient bool, deliver func(remote.Reply[httpwire.Answer])) *remote.Ticket {
-			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: &q, Patient: patient, Deliver: deliver})
+			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: &q, Patient: patient, Insistent: r.only != nil, Deliver: deliver})
 		}
 		if r.only == nil && !r.epoch.Set {
 			a.Relief = func(from *remote.Node) *remote.Node { return c.router.Table().Find(key).Relief(key, from) }

@@ -1,35 +1,53 @@
 package client
 
 import (
+	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
+	"github.com/shardroot/shardroot/internal/net/retry"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file decides when a write is sent again.
+// This file decides when a write is sent again, and when a node is dialled again. Both are within the client's budget of retries.
 
 const (
 	firstRetryDelay = 25 * time.Millisecond
 	maxRetryDelay   = 500 * time.Millisecond
 	maxDoublings    = 8
+	// Writes that the budget has held back are looked at again after heldDelay.
+	heldDelay = 100 * time.Millisecond
+	// A node refuses at once, and decides only at a seal. So a repeat that is not refused within trialTime counts as answered.
+	trialTime = 400 * time.Millisecond
 )
 
-// A retry is some writes whose attempts ended together.
-type retry struct {
+// A resend is some writes whose attempts ended together.
+type resend struct {
 	writes []*pending
 	due    time.Duration
+}
+
+// A trial is some repeats that the budget paid for together.
+type trial struct {
+	writes int
+	endsAt time.Duration
 }
 
 // retryLater makes writes wait before they are routed again. None has had more than so many attempts.
 func (w *writer) retryLater(writes []*pending, attempts int) {
 	delay := min(firstRetryDelay<<min(attempts-1, maxDoublings), maxRetryDelay)
-	r := retry{writes: writes, due: remote.Now() + delay/2 + rand.N(delay)}
+	w.resendAt(writes, remote.Now()+delay/2+rand.N(delay))
+}
+
+func (w *writer) resendAt(writes []*pending, due time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.retries = append(w.retries, r)
-	w.wakeBy(r.due)
+	w.resends = append(w.resends, resend{writes, due})
+	w.wakeBy(due)
 }
 
 // resend routes the writes whose wait is over, and those that atOnce chooses.
@@ -37,7 +55,10 @@ func (w *writer) resend(atOnce func([]*pending) bool) {
 	var due []*pending
 	w.mu.Lock()
 	at := remote.Now()
-	w.retries = slices.DeleteFunc(w.retries, func(r retry) bool {
+	for ; len(w.trials) > 0 && w.trials[0].endsAt <= at; w.trials = w.trials[1:] {
+		w.client.asker.Retries.Answered(w.trials[0].writes, at)
+	}
+	w.resends = slices.DeleteFunc(w.resends, func(r resend) bool {
 		if r.due > at && !atOnce(r.writes) {
 			w.wakeBy(r.due)
 			return false
@@ -46,7 +67,127 @@ func (w *writer) resend(atOnce func([]*pending) bool) {
 		return true
 	})
 	w.mu.Unlock()
-	if len(due) > 0 {
+	if due = w.afford(due, at); len(due) > 0 {
 		w.route(due)
 	}
+}
+
+// isRepeat reports whether p's next attempt would go where its last has failed, with no news of the shard since.
+func (p *pending) isRepeat(t *routing.Table) bool {
+	switch p.last.reason {
+	case Overloaded, RateLimited: // The node's credit paces these.
+		return false
+	case Conflict, Expired, Unconfirmed: // The shard works.
+		return false
+	case Unreachable: // Dials are paid for by themselves, so only a node that takes writes and drops them again counts.
+		if p.last.outcome == Refused || p.losses < 2 {
+			return false
+		}
+	}
+	r, was := p.routeIn(t), p.sentBy
+	return was != nil && p.detours == 0 && r.History == was.History && r.WriteURL == was.WriteURL && r.Failing()
+}
+
+// afford returns the writes that may be sent again now. The others wait, or end as their last attempts did if their patience has run out.
+func (w *writer) afford(due []*pending, at time.Duration) []*pending {
+	var repeats, ended []*pending
+	t := w.client.router.Table()
+	due = slices.DeleteFunc(due, func(p *pending) bool {
+		p.onTrial = !w.abandoned(p) && p.isRepeat(t)
+		if p.onTrial {
+			repeats = append(repeats, p)
+		}
+		return p.onTrial
+	})
+	if len(repeats) == 0 {
+		return due
+	}
+	// A shard that stays down must not get every turn.
+	rand.Shuffle(len(repeats), func(i, j int) { repeats[i], repeats[j] = repeats[j], repeats[i] })
+	paid, date := w.client.asker.Retries.TakeUpTo(len(repeats), retry.Repeat, at), w.statements.Date()
+	due = append(due, repeats[:paid]...)
+	held := slices.DeleteFunc(repeats[paid:], func(p *pending) bool {
+		switch p.onTrial = false; {
+		case p.mayWait(w.client.options.WritePatience, date, at):
+			return false
+		case p.isPart() || !p.hopeless || p.last.reason.isObjection() || date.IsAging(p.ID.Epoch): // What comes next depends on one more attempt.
+			due = append(due, p)
+		default:
+			ended = append(ended, p)
+		}
+		return true
+	})
+	if paid > 0 {
+		w.mu.Lock()
+		w.trials = append(w.trials, trial{paid, at + trialTime})
+		w.mu.Unlock()
+	}
+	if len(held) > 0 {
+		w.resendAt(held, at+heldDelay)
+	}
+	if len(ended) > 0 {
+		go w.finish(ended)
+	}
+	return due
+}
+
+// noteTrials tells the budget if some repeats among writes, whose attempts have ended, were in vain.
+func (w *writer) noteTrials(writes []*pending) {
+	failed := false
+	for _, p := range writes {
+		failed, p.onTrial = failed || p.onTrial && !p.decided() && p.last.reason != Expired, false
+	}
+	if failed {
+		w.client.asker.Retries.Failed()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.trials = nil
+	}
+}
+
+// A door is a write port whose last dial has failed.
+type door struct {
+	retry.Breaker
+	triedAt time.Duration
+}
+
+// redial calls dial for l. After a failure it first waits a little, and then repeats that failure unless a new write or the budget pays for the dial.
+func (w *writer) redial(ctx context.Context, l *lane, dial func() error) error {
+	if l.url == "" { // The shard has no primary, so nothing is dialled.
+		return dial()
+	}
+	budget := &w.client.asker.Retries
+	w.mu.Lock()
+	d := w.doors[l.url]
+	w.mu.Unlock()
+	if d != nil {
+		wait.For(ctx, d.Wait(remote.Now()))
+		w.mu.Lock()
+		isNew := slices.ContainsFunc(l.again, func(p *pending) bool { return p.attempts == 0 }) || len(l.fresh) > 0 || !l.waiting()
+		d.triedAt = remote.Now()
+		w.mu.Unlock()
+		if !isNew && !budget.Take(retry.Failover, remote.Now()) {
+			return d.Cause()
+		}
+		d.Sent(remote.Now())
+	}
+	err, at := dial(), remote.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case err == nil && d != nil:
+		budget.Answered(1, at)
+		delete(w.doors, l.url)
+	case err == nil:
+	case d != nil:
+		d.Fail(err, at)
+	default:
+		if len(w.doors) >= 2*len(w.client.router.Table().Nodes) { // Nodes may come and go for ever.
+			maps.DeleteFunc(w.doors, func(_ string, d *door) bool { return at-d.triedAt > remote.IdleConnTimeout })
+		}
+		d = &door{triedAt: at}
+		d.Fail(err, at)
+		w.doors[l.url] = d
+	}
+	return err
 }

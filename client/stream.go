@@ -129,16 +129,21 @@ func (w *writer) connect(ctx context.Context, url string) {
 // runStream returns when the stream has ended, and each of its writes has been settled.
 func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	defer s.end(nil)
-	late := time.AfterFunc(openTimeout, func() { s.end(errSilent) })
 	var delay time.Duration
 	if len(w.client.router.Table().Nodes) > wideLanes {
 		var release func()
 		delay, release = answerSlots.take()
 		defer release()
 	}
-	dialledAt := remote.Now()
-	conn, first, err := w.dialStream(ctx, l.url, delay)
-	late.Stop()
+	var dialledAt time.Duration
+	var conn *streamConn
+	var first *httpwire.ProvenProgress
+	err := w.redial(ctx, l, func() (err error) {
+		defer time.AfterFunc(openTimeout, func() { s.end(errSilent) }).Stop()
+		dialledAt = remote.Now()
+		conn, first, err = w.dialStream(ctx, l.url, delay)
+		return err
+	})
 	opened := err == nil
 	if opened {
 		w.mu.Lock()

@@ -47,7 +47,9 @@ type writer struct {
 
 	mu       sync.Mutex
 	lanes    map[string]*lane // by name
-	retries  []retry
+	resends  []resend
+	trials   []trial
+	doors    map[string]*door // by URL
 	unsent   map[obstacle]unsentQueue
 	released uint64 // transactions
 	// Writes last left at flushedAt, and may leave again at flushAt.
@@ -65,7 +67,7 @@ type writer struct {
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
 	w := &writer{
 		client: c, signer: signer, dialer: newStreamDialer(settings, c.asker.Directory.Reach().Check), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{},
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, doors: map[string]*door{},
 		unsent: map[obstacle]unsentQueue{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}
 	w.statements.Config = outcomes.Config{Asker: c.asker, Check: c.log.checkStatement, AnyNodes: c.router.ManyNodes, Changed: w.wakeSoon}
@@ -76,6 +78,7 @@ func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer 
 // follow watches the context of a submission until it has had so many results.
 func (w *writer) follow(s *submission, results int) {
 	s.undecided.Store(int64(results))
+	w.client.asker.Retries.Offer(results, remote.Now())
 	s.unwatch = context.AfterFunc(s.ctx, func() {
 		s.canceled.Store(true)
 		w.sweepDue.Store(true)
@@ -250,6 +253,7 @@ func (w *writer) settle(writes []*pending) {
 	var final, again, conflicting []*pending
 	var why verdict
 	attempts, suspect := 0, false
+	w.noteTrials(writes)
 	t, at, date := w.client.router.Table(), remote.Now(), w.statements.Date()
 	for _, p := range writes {
 		if p.last.reason == Conflict {

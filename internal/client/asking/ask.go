@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/retry"
 )
 
 const (
@@ -62,6 +62,8 @@ type Ask[T any] struct {
 	Sealed bool
 	// Blameless says that a slow or bad answer may be the question's fault.
 	Blameless bool
+	// Background says that no call has made the ask, so it earns no retries. Vital says that many calls may be waiting for it.
+	Background, Vital bool
 	// OfShard says that only a ready replica can answer.
 	OfShard bool
 	// sparing says that the link is slow, so a reply that is arriving is not asked for again.
@@ -77,6 +79,7 @@ type attempt struct {
 	to     *remote.Node
 	sentAt time.Duration
 	ticket *remote.Ticket
+	retry  bool // the budget has paid for it
 }
 
 // askedAt returns when the node's time began. A read's wait for company is not the node's
@@ -91,6 +94,7 @@ func (a *attempt) askedAt() time.Duration {
 // asking is the state of one run of an ask.
 type asking[T any] struct {
 	Ask[T]
+	cost
 	asker   *Asker
 	replies chan remote.Reply[T]
 	deliver func(remote.Reply[T]) // never blocks
@@ -116,6 +120,9 @@ func (a Ask[T]) Run(ctx context.Context, k *Asker) error {
 	if k.Lifetime.Err() != nil {
 		return remote.ErrClosed
 	}
+	if !a.Background {
+		k.Retries.Offer(1, remote.Now())
+	}
 	if a.Pace == k.BulkPace || a.Pace == k.RangePace { // Even a short range may have large values.
 		return a.runBulk(ctx, k)
 	}
@@ -135,11 +142,17 @@ func (a Ask[T]) runOnce(ctx context.Context, k *Asker) (*asking[T], error) {
 	s := &asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent, replies: make(chan remote.Reply[T], maxWaitingInAll)}
 	limited, cancel := k.limit(ctx, k.Timeout-a.Spent)
 	s.deliver = func(r remote.Reply[T]) { s.replies <- r }
-	s.beginRound()
-	s.askNext(limited)
-	err := orEnded(ctx, s.await(limited, s.delay()))
+	err := orEnded(ctx, s.await(limited, s.begin(limited)))
 	cancel()
 	return s.orAfterStop(ctx, err)
+}
+
+// begin asks the first node, and returns how long to wait.
+func (s *asking[T]) begin(ctx context.Context) time.Duration {
+	if s.beginRound(); !s.askNext(ctx) {
+		return s.pause()
+	}
+	return s.delay()
 }
 
 // orAfterStop returns err, unless the ask ran out of time while this process was stopped. It then gets that time back, once.
@@ -191,17 +204,19 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 			return s.failure()
 		case r.From == nil && s.onlySilentSeedsLeft():
 			return s.giveUp(ctx)
-		case r.From == nil:
+		case r.From == nil && (len(s.waiting) > 0 || s.starved || s.mayRepeat()):
 			wait = s.onSilence(ctx)
 		case s.askNext(ctx):
 			wait = s.delay()
+		case s.starved:
+			wait = s.pause()
 		case len(s.waiting) == 0 && !s.mayRepeat():
-			if s.lastResort = true; !s.turnToSeeds() || !s.askNext(ctx) {
+			if s.lastResort = true; !s.turnToSeeds() || !s.askNext(ctx) && !s.starved {
 				return s.giveUp(ctx)
 			}
 			wait = s.delay()
 		default:
-			wait = max(FirstPause<<s.round, s.askedPause()) + rand.N(FirstPause)
+			wait = s.roundPause()
 		}
 	}
 }
@@ -219,7 +234,7 @@ func (s *asking[T]) giveUp(ctx context.Context) error {
 }
 
 func (s *asking[T]) beginRound() {
-	s.next, s.transient = 0, false
+	s.next, s.transient, s.asked = 0, false, false
 	if s.Only != nil {
 		s.queue = []*remote.Node{s.Only}
 		return
@@ -230,25 +245,37 @@ func (s *asking[T]) beginRound() {
 
 func (s *asking[T]) mayRepeat() bool {
 	gone := s.OfWatch && errors.Is(s.failure(), remote.ErrOutsideWindow) // A watcher may have many such epochs to pass.
-	return s.Only == nil && s.transient && !s.lastResort && s.round+1 < maxRounds && !gone
+	return s.Only == nil && s.transient && !s.lastResort && (s.round+1 < maxRounds || !s.asked) && !gone
 }
 
 // askNext asks the next node that a seed leads to or the round has, and reports whether there was one.
 func (s *asking[T]) askNext(ctx context.Context) bool {
-	if n := s.nextBySeeds(); n != nil && len(s.waiting) < maxWaitingInAll {
+	s.starved = false
+	for n := s.nextBySeeds(); n != nil && len(s.waiting) < maxWaitingInAll; n = s.nextBySeeds() {
+		if s.passesOver(n) {
+			continue
+		}
+		if !s.affords(retry.Failover) {
+			return false
+		}
 		s.send(ctx, n, false)
 		return true
 	}
-	for s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < maxWaiting {
+	for ; s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < maxWaiting; s.next++ {
 		n := s.queue[s.next]
-		repeated := slices.Contains(s.queue[:s.next], n)
-		s.next++
-		if repeated || s.waitingFor(n) >= 0 {
+		if slices.Contains(s.queue[:s.next], n) || s.waitingFor(n) >= 0 || s.passesOver(n) {
 			continue
 		}
-		if s.next > 1 && !s.Subject.Readiness(n).MayAsk(int64(remote.Now())) {
+		ready, at := s.Subject.Readiness(n), int64(remote.Now())
+		if s.next > 0 && !ready.IsDue(at) {
 			s.transient = true
 			continue
+		}
+		if !s.affords(s.kind()) {
+			return false
+		}
+		if s.next++; s.next > 1 {
+			ready.MayAsk(at) // This read is the probe, if one is needed.
 		}
 		s.send(ctx, n, s.patient && s.round == 0 && s.next == 1)
 		return true
@@ -257,7 +284,10 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 }
 
 func (s *asking[T]) send(ctx context.Context, n *remote.Node, patient bool) {
-	s.waiting = append(s.waiting, attempt{to: n, sentAt: remote.Now()})
+	at := remote.Now()
+	s.waiting = append(s.waiting, attempt{to: n, sentAt: at, retry: s.paid})
+	s.asked = true
+	n.Breaker.Sent(at)
 	if s.Start != nil {
 		s.waiting[len(s.waiting)-1].ticket = s.Start(ctx, n, patient, s.deliver)
 		return
@@ -288,11 +318,14 @@ func (s *asking[T]) move(ctx context.Context) bool {
 		return false
 	}
 	n := s.Relief(last.to)
-	if n == nil || s.waitingFor(n) >= 0 || !last.ticket.Take() {
+	if n != nil && s.waitFor(n, remote.Now()) > 0 {
+		return false
+	} else if n == nil || s.waitingFor(n) >= 0 || !last.ticket.Take() {
 		return n != nil
 	}
+	n.Breaker.Sent(remote.Now())
 	s.transient = true // The node that it leaves has not failed, and is worth another round.
-	*last = attempt{n, remote.Now(), s.Start(ctx, n, false, s.deliver)}
+	*last = attempt{n, remote.Now(), s.Start(ctx, n, false, s.deliver), last.retry}
 	return true
 }
 
@@ -378,14 +411,18 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	if s.askNext(ctx) {
 		return s.delay()
 	}
-	if s.mayRepeat() {
+	if !s.starved && s.mayRepeat() {
 		if s.isThrottled() {
 			s.throttled++
-		} else {
+		} else if s.asked || s.round == 0 { // Only the later rounds go beyond the map.
 			s.round++
 		}
-		s.beginRound()
-		s.askNext(ctx)
+		if s.beginRound(); s.askNext(ctx) {
+			return MaxHedgeDelay
+		}
+	}
+	if s.starved || len(s.waiting) == 0 {
+		return s.pause()
 	}
 	return MaxHedgeDelay
 }
@@ -393,7 +430,7 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 // receive reports whether r holds an acceptable answer.
 func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 	i := s.waitingFor(r.From)
-	sentAt, askedAt := s.waiting[i].sentAt, s.waiting[i].askedAt()
+	sentAt, askedAt, retried := s.waiting[i].sentAt, s.waiting[i].askedAt(), s.waiting[i].retry
 	s.waiting = slices.Delete(s.waiting, i, i+1)
 	err := r.Err
 	if err == nil {
@@ -403,33 +440,51 @@ func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 	if err != nil {
 		// A node is not to blame when time runs out, but witnesses may be.
 		if ctx.Err() == nil || errors.Is(err, remote.ErrNotWitnessed) {
-			s.fail(r.From, err)
+			s.fail(r.From, err, retried)
 		} else {
 			s.cutOff = append(s.cutOff, attempt{to: r.From, sentAt: sentAt})
 		}
 		return false
 	}
+	if retried {
+		s.asker.Retries.Answered(1, remote.Now())
+	}
 	if s.OfShard {
 		s.Subject.Readiness(r.From).Answered()
+		r.From.NoteReplica(true)
 		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.From) {
 			s.asker.Shards.Doubt() // The map did not lead to it.
 		}
 	}
 	for _, loser := range s.waiting {
 		if !s.Blameless && loser.sentAt < sentAt && loser.to.LastHeard() < min(loser.sentAt, remote.Now()-MaxHedgeDelay) {
-			loser.to.Shun()
+			loser.to.NoteSilent()
+		}
+		if loser.retry {
+			s.asker.Retries.Failed()
 		}
 	}
 	return true
 }
 
-func (s *asking[T]) fail(n *remote.Node, err error) {
+// record keeps the most telling of n's failures.
+func (s *asking[T]) record(n *remote.Node, err error) {
 	if s.failures == nil {
 		s.failures, s.named = map[*remote.Node]error{}, map[*remote.Node][]*remote.Node{}
 	}
 	if before := s.failures[n]; before == nil || telling(err) >= telling(before) {
 		s.failures[n] = err
 	}
+}
+
+func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
+	if s.record(n, err); errors.Is(err, remote.ErrNotSent) {
+		s.credit, s.transient = s.credit+1, true
+		return
+	} else if retried {
+		s.asker.Retries.Failed()
+	}
+	s.noteWait(n, remote.WaitOf(n, err))
 	delete(s.named, n)
 	if n.IsFront() && (errors.Is(err, remote.ErrBadProof) && !s.Blameless || errors.Is(err, remote.ErrStale)) {
 		s.transient = true // The next round may reach other nodes.
@@ -459,10 +514,13 @@ func (s *asking[T]) fail(n *remote.Node, err error) {
 		s.asker.Shards.Refresh(n)
 		s.transient = true
 	case code == httpwire.Recovering, code == httpwire.NotHeld: // A new mirror says that until its first epoch.
-		s.Subject.Readiness(n).NoteCopying()
+		ready := s.Subject.Readiness(n)
+		if ready.NoteCopying(); code == httpwire.Recovering && ready == &n.Readiness && !n.IsFront() {
+			n.NoteReplica(false)
+		}
 		s.transient = true
 	case code == httpwire.Overloaded:
-		n.NoteOverloaded()
+		n.NoteOverloaded(err)
 		s.transient = true
 	case code == httpwire.Unavailable, code == httpwire.TooLarge:
 		s.transient = true

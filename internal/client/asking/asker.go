@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/net/retry"
 )
 
 // A ShardMap is told when replies show that it may be wrong.
@@ -32,6 +33,9 @@ type Config struct {
 type Asker struct {
 	Config
 	KeyPace, HotKeyPace, OldKeyPace, RangePace, RootPace, MapPace, SlowPace, BulkPace *Pace
+
+	// Retries is the client's one budget, for its writes too.
+	Retries retry.Budget
 
 	lines [2]line // by size
 }

@@ -44,18 +44,3 @@ func (s *asking[T]) isThrottled() bool {
 	}
 	return len(s.failures) > 0 && s.throttled < maxThrottledRounds
 }
-
-// askedPause returns the shortest wait that a node's proxy has asked for, if every node that failed has such a proxy.
-// A front's requests wait in its throttle instead.
-func (s *asking[T]) askedPause() (pause time.Duration) {
-	for n, err := range s.failures {
-		proxy, _ := errors.AsType[*remote.ProxyReply](err)
-		if n.IsFront() || !proxy.PushesBack() || proxy.RetryAfter == 0 {
-			return 0
-		}
-		if pause == 0 || proxy.RetryAfter < pause {
-			pause = proxy.RetryAfter
-		}
-	}
-	return pause
-}

@@ -40,9 +40,12 @@ func (a Ask[T]) Launch(ctx context.Context, k *Asker, permit Permit, quick func(
 	u.deliver, u.patient = u.onReply, true
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.beginRound()
-	u.askNext(ctx)
-	u.timer = time.AfterFunc(u.delay(), u.onTimer)
+	k.Retries.Offer(1, u.began+a.Spent)
+	if wait := u.begin(ctx); len(u.waiting) > 0 {
+		u.timer = time.AfterFunc(wait, u.onTimer)
+	} else {
+		u.attend(wait)
+	}
 }
 
 func (u *unattended[T]) onReply(r remote.Reply[T]) {
@@ -61,6 +64,7 @@ func (u *unattended[T]) onReply(r remote.Reply[T]) {
 		return
 	}
 	u.Subject.Readiness(r.From).Answered()
+	r.From.NoteReplica(true)
 	u.Pace.observe(remote.Now() - u.waiting[0].askedAt())
 	u.permit.leave(u.ctx, nil)
 	u.done(nil)

@@ -126,7 +126,7 @@ func (q *Inquirer[T]) ask(ctx context.Context, b *batch[T], epoch uint64) error 
 	}
 	body, asker := codec.Append(nil, &inquiry), q.Statements.Asker
 	return asking.Ask[httpwire.Proven]{
-		Pace: asker.SlowPace, Blameless: true,
+		Pace: asker.SlowPace, Blameless: true, Background: true,
 		Nodes: func(int) []*remote.Node {
 			nodes := q.Statements.AnyNodes(b.holders...)
 			if asker.BehindFront() {

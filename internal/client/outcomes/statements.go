@@ -206,7 +206,7 @@ func (s *Statements) poll(epoch uint64, first []*remote.Node) <-chan singlefligh
 
 func (s *Statements) ask(ctx context.Context, epoch uint64, first []*remote.Node) error {
 	a := asking.Ask[[]byte]{
-		Pace: s.Asker.RootPace,
+		Pace: s.Asker.RootPace, Background: true, Vital: true,
 		Nodes: func(int) []*remote.Node {
 			nodes := s.AnyNodes(first...)
 			if !s.Asker.BehindFront() {

@@ -38,9 +38,12 @@ func (n *Node) Fetch(ctx context.Context, path string, q *httpwire.Query, body [
 		Deadline: time.Now().Add(n.directory.timeout), Held: held, Arriving: n.arriving,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", n.URL, err)
+		if err = fmt.Errorf("%s: %w", n.URL, err); ctx.Err() == nil {
+			n.Breaker.Fail(err, Now())
+		}
+		return nil, err
 	}
-	if reply.Status != http.StatusOK || !isOfAPI(path, q, reply) {
+	if n.Breaker.Succeed(); reply.Status != http.StatusOK || !isOfAPI(path, q, reply) {
 		err = Failure(n.URL, reply)
 	} else {
 		n.Heard()

@@ -2,10 +2,13 @@
 package remote
 
 import (
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/http1"
+	"github.com/shardroot/shardroot/internal/net/retry"
 )
 
 const (
@@ -14,6 +17,9 @@ const (
 	minShun  = 500 * time.Millisecond
 	maxShun  = 8 * time.Second
 	liarShun = time.Minute
+
+	// A node counts as starting once so many of its replicas in a row have not been ready.
+	startingRun = 4
 
 	// awayMemory is for how long a node that gave no reply is not waited for again, unless it answers something else.
 	awayMemory = time.Minute
@@ -24,10 +30,8 @@ const (
 	crawlTime = 500 * time.Millisecond
 )
 
-var processStart = time.Now()
-
 // Now reads a monotonic clock whose values fit in an atomic integer.
-func Now() time.Duration { return time.Since(processStart) }
+func Now() time.Duration { return retry.Now() }
 
 // A Node is what the client has learned about one server.
 type Node struct {
@@ -48,7 +52,10 @@ type Node struct {
 	misledUntil  atomic.Int64        // its maps are not wanted before
 	shunnedUntil atomic.Int64
 	lastShun     atomic.Int64
+	unreadyRun   atomic.Int32
 	Readiness
+	// Breaker is told of the requests that get no reply, and of those that the node refuses for its load.
+	Breaker retry.Breaker
 
 	// A read of a named epoch may cost the node ten of the latest, or a request to
 	// a sealer, so the two kinds never wait for each other.
@@ -93,6 +100,23 @@ func (n *Node) Heard() {
 func (n *Node) NoteAway() {
 	n.awayAt.Store(int64(Now()))
 	n.Shun()
+}
+
+// NoteReplica notes whether the replica that a read was for was ready. A node that is starting is asked last.
+func (n *Node) NoteReplica(ready bool) {
+	if !ready && n.unreadyRun.Add(1) >= startingRun {
+		n.Shun()
+	} else if ready && n.unreadyRun.Load() != 0 {
+		n.unreadyRun.Store(0)
+	}
+}
+
+var errSilent = errors.New("it has stopped answering")
+
+// NoteSilent notes that the node has answered nobody for long, while another has taken its place.
+func (n *Node) NoteSilent() {
+	n.Shun()
+	n.Breaker.Fail(fmt.Errorf("%s: %w", n.URL, errSilent), Now())
 }
 
 // Away reports whether the node has lately left a request without a reply, and answered none since.

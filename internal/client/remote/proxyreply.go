@@ -74,12 +74,20 @@ func Failure(base string, reply http1.Reply) error {
 		Epoch *uint64 `json:"epoch"`
 	}
 	if reply.Status != http.StatusOK && len(reply.Body) <= MaxErrorBytes && json.Unmarshal(reply.Body, &e) == nil && e.Code != "" && (e.Epoch != nil || e.Nodes != nil) {
-		return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes}
+		return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes, wait: waitOfNode(reply.Header)}
 	}
 	return &ProxyReply{
 		URL: base, Status: reply.Status, RetryAfter: retryAfter(reply.Header.Get("Retry-After")),
 		location: reply.Header.Get("Location"), mediaType: reply.Header.Get("Content-Type"),
 	}
+}
+
+// waitOfNode returns the wait that a node's refusal asks for, or zero.
+func waitOfNode(header http.Header) time.Duration {
+	if ms, err := strconv.ParseUint(header.Get(httpwire.HeaderRetryAfterMs), 10, 32); err == nil {
+		return time.Duration(ms) * time.Millisecond
+	}
+	return retryAfter(header.Get("Retry-After"))
 }
 
 // retryAfter returns the wait that the header's seconds or date ask for, or zero.

@@ -29,6 +29,9 @@ func (r *Readiness) MayAsk(at int64) bool {
 	return until == 0 || probes
 }
 
+// IsDue reports whether MayAsk would, and changes nothing.
+func (r *Readiness) IsDue(at int64) bool { return r.copyingUntil.Load() < max(at, 1) }
+
 // Answered notes a good answer, which may be to a probe.
 func (r *Readiness) Answered() {
 	if r.probed.Load() && r.probed.Swap(false) {

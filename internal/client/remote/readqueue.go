@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +51,7 @@ const (
 	// Reads of named epochs are rarer. They wait up to namedGatherDelay, and leave
 	// with the first gathering of other reads.
 	namedGatherDelay = 3 * GatherDelay
-	// A node that has refused a read for its load is passed over for overloadedRest.
+	// A node that has refused a read for its load is passed over for overloadedRest, unless it names a time.
 	overloadedRest = 50 * time.Millisecond
 )
 
@@ -77,14 +78,18 @@ type readQueue struct {
 	sentAt    time.Duration // the last request
 	requests  int           // on their way
 	// awaitedSince is the later of the last reply and the oldest request that lacks one, or zero.
-	awaitedSince, refusingUntil atomic.Int64
+	awaitedSince atomic.Int64
 }
 
 // Refusing reports whether n has just refused a read for its load.
-func (n *Node) Refusing(at time.Duration) bool { return int64(at) < n.latestReads.refusingUntil.Load() }
+func (n *Node) Refusing(at time.Duration) bool { return n.Breaker.Resting(at) }
 
 // NoteOverloaded notes that the node has refused a read for its load.
-func (n *Node) NoteOverloaded() { n.latestReads.refusingUntil.Store(int64(Now() + overloadedRest)) }
+func (n *Node) NoteOverloaded(refusal error) {
+	if !n.IsFront() { // The next request may reach another node.
+		n.Breaker.Rest(refusal, cmp.Or(WaitOf(n, refusal), overloadedRest), Now())
+	}
+}
 
 // SilentFor returns how long, beyond a round trip, n has owed a reply about the latest epoch and given none.
 func (n *Node) SilentFor(at time.Duration) time.Duration {
@@ -122,15 +127,15 @@ func (n *Node) Delay(at time.Duration) time.Duration {
 	return distance + n.Wait(at)
 }
 
-// end notes the end of a request, and returns for how long none had ended.
-func (q *readQueue) end() time.Duration {
+// end notes the end of a request.
+func (q *readQueue) end() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	at := Now()
 	if q.requests--; q.requests == 0 {
-		return at - time.Duration(q.awaitedSince.Swap(0))
+		q.awaitedSince.Store(0)
+	} else {
+		q.awaitedSince.Store(int64(Now()))
 	}
-	return at - time.Duration(q.awaitedSince.Swap(int64(at)))
 }
 
 // begin notes a request. The caller holds q.mu.
@@ -196,12 +201,14 @@ func (q *readQueue) unlock() {
 
 // A KeyRead is a read of one key, for a Batcher to send.
 type KeyRead struct {
-	Ctx      context.Context // The queue skips reads that nobody waits for any more.
-	Query    *httpwire.Query
-	Patient  bool
-	Deliver  func(Reply[httpwire.Answer])
-	ticket   *Ticket
-	queuedAt time.Duration
+	Ctx     context.Context // The queue skips reads that nobody waits for any more.
+	Query   *httpwire.Query
+	Patient bool
+	// Insistent says that no other node will do.
+	Insistent bool
+	Deliver   func(Reply[httpwire.Answer])
+	ticket    *Ticket
+	queuedAt  time.Duration
 }
 
 func (r *KeyRead) wanted() bool { return r.ticket.Open() && r.Ctx.Err() == nil }
@@ -305,16 +312,33 @@ func (b *Batcher) sendReads(n *Node, q *readQueue, batch []KeyRead) {
 		// The request outlives a read that another node answers first, so that
 		// hedging does not cost a connection.
 		ctx, began := context.Background(), Now()
+		if turnsBack(n, batch, began) {
+			q.end()
+			continue
+		}
 		if len(batch) == 1 {
 			b.sendRead(ctx, n, batch[0])
 		} else {
 			b.sendReadBatch(ctx, n, batch)
 		}
-		if silence := q.end(); q == &n.latestReads {
-			n.stalls.note(silence-n.RoundTrip(), Now())
+		at := Now()
+		if q.end(); q == &n.latestReads {
+			n.stalls.note(at-began-n.RoundTrip(), at)
 		}
-		q.observe(Now()-began, requests)
+		q.observe(at-began, requests)
 	}
+}
+
+// turnsBack reports whether it has ended reads unsent, since n has failed or refused others while they waited for it.
+func turnsBack(n *Node, batch []KeyRead, at time.Duration) bool {
+	if batch[0].ticket == nil || slices.ContainsFunc(batch, func(r KeyRead) bool { return r.Insistent }) || !n.Breaker.HoldsBack(batch[0].queuedAt, at) {
+		return false
+	}
+	err := unsent{n.Breaker.Cause()}
+	for _, read := range batch {
+		read.Deliver(Reply[httpwire.Answer]{From: n, Err: err})
+	}
+	return true
 }
 
 func (b *Batcher) sendRead(ctx context.Context, n *Node, read KeyRead) {

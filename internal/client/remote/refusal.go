@@ -3,8 +3,10 @@ package remote
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/retry"
 )
 
 // MaxErrorBytes bounds the body of a refusal.
@@ -28,6 +30,7 @@ type Refusal struct {
 	Message string // the node's own words
 
 	others []httpwire.Node
+	wait   time.Duration // zero unless the node names one
 }
 
 // Error quotes the node's words, since nobody vouches for them.
@@ -57,6 +60,26 @@ func CodeOf(err error) httpwire.Code {
 		return httpwire.Code(r.Code)
 	}
 	return ""
+}
+
+// ErrNotSent marks the failure of a read that never left, since the node had just failed or refused others in that way.
+var ErrNotSent = errors.New("the read was not sent")
+
+type unsent struct{ error }
+
+func (u unsent) Unwrap() []error { return []error{u.error, ErrNotSent} }
+
+// WaitOf returns how long n, or a proxy before it, has asked in err to be left alone. A front's own wish is its throttle's business.
+func WaitOf(n *Node, err error) time.Duration {
+	if r, ok := errors.AsType[*Refusal](err); ok && n.IsFront() {
+		return min(r.wait, retry.MaxGap) // One liar may be at the end of all the ways.
+	} else if ok {
+		return min(r.wait, retry.MaxRest)
+	}
+	if proxy, _ := errors.AsType[*ProxyReply](err); proxy.PushesBack() && !n.IsFront() {
+		return proxy.RetryAfter
+	}
+	return 0
 }
 
 // BadProof returns the error for an answer of n that did not verify.

@@ -113,7 +113,7 @@ func TestAHotShardStaysInTheReadersSiteWhileItsCopyWorks(t *testing.T) {
 
 func TestReadsLeaveALoadedPrimaryOnlyForAnEquallyNearCopy(t *testing.T) {
 	for name, load := range map[string]func(*remote.Node){
-		"a refusal": (*remote.Node).NoteOverloaded,
+		"a refusal": func(n *remote.Node) { n.NoteOverloaded(new(remote.Refusal)) },
 		"a silence": func(n *remote.Node) { n.PretendSilence(150 * time.Millisecond) },
 	} {
 		for third, want := range map[time.Duration]int{1: 2, 200: 0} {

@@ -11,13 +11,15 @@ import (
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/retry"
 )
 
 // This file chooses whom to ask, and keeps the map up to date.
 
 const (
-	minRefreshGap = 50 * time.Millisecond
-	minReloadGap  = 3 * time.Second
+	// A refresh that comes within freeRefreshGap of the last counts as a retry.
+	minRefreshGap, freeRefreshGap = 50 * time.Millisecond, 250 * time.Millisecond
+	minReloadGap                  = 3 * time.Second
 	// spareNodes is how many nodes are asked when the map's choice will not do.
 	spareNodes = 6
 )
@@ -98,7 +100,7 @@ func (r *Router) Load(ctx context.Context, afresh bool, first ...*remote.Node) e
 		first = r.nearSeed(ctx)
 	}
 	return asking.Ask[httpwire.Map]{
-		Pace:  r.asker.MapPace,
+		Pace: r.asker.MapPace, Background: true, Vital: true,
 		Nodes: func(int) []*remote.Node { return r.mapSources(afresh, first) },
 		Fetch: func(ctx context.Context, n *remote.Node) (*httpwire.Map, error) {
 			return r.fetchMap(ctx, n, q, reached)
@@ -139,11 +141,15 @@ func (r *Router) fetchMap(ctx context.Context, n *remote.Node, q httpwire.Query,
 	return m, nil
 }
 
-// Refresh brings the table up to date in the background, unless that is being done or has just been.
+// Refresh brings the table up to date in the background, unless that is being done, has just been, or is beyond the budget of retries.
 func (r *Router) Refresh(first ...*remote.Node) { r.changes.start(r, first) }
 
 func (f *refresher) start(r *Router, first []*remote.Node) {
 	if remote.Now()-time.Duration(f.endedAt.Load()) < minRefreshGap || !f.busy.CompareAndSwap(false, true) {
+		return
+	}
+	if at := remote.Now(); at-time.Duration(f.endedAt.Load()) < freeRefreshGap && !r.asker.Retries.Take(retry.Repeat, at) {
+		f.busy.Store(false)
 		return
 	}
 	go func() {

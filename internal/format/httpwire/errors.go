@@ -5,6 +5,9 @@ import (
 	"net/http"
 )
 
+// HeaderRetryAfterMs is Retry-After in whole milliseconds. With Overloaded it is about all of the node's reads, and otherwise about the one question.
+const HeaderRetryAfterMs = "Retry-After-Ms"
+
 // A Code says why a request was refused, and so what a client should do.
 type Code string
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/retry"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -70,9 +71,9 @@ func (t *Transport) Abandon(to wire.Peer) {
 }
 
 func (t *Transport) call(to wire.Peer, request wire.Message) (wire.Message, error) {
-	c := t.callerTo(to)
-	if c == nil {
-		return nil, errors.New("its address is not known")
+	c, err := t.callerTo(to)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := c.conn.callContext()
 	defer cancel()
@@ -123,26 +124,32 @@ func (c *caller) take(id uint64) chan<- wire.Message {
 	return replies
 }
 
-func (t *Transport) callerTo(to wire.Peer) *caller {
+func (t *Transport) callerTo(to wire.Peer) (*caller, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(to)
 	if p.caller != nil && p.caller.conn.use() {
-		return p.caller
+		return p.caller, nil
 	}
 	if p.addr == "" {
-		return nil
+		return nil, errors.New("its address is not known")
 	}
+	if p.calls.Wait(retry.Now()) > 0 {
+		return nil, p.calls.Cause()
+	}
+	p.calls.Sent(retry.Now())
 	p.caller = &caller{conn: t.newConn(to, false), slots: make(chan struct{}, maxCalls), waiting: map[uint64]chan<- wire.Message{}}
-	go t.runCaller(p.caller, p.addr)
-	return p.caller
+	go t.runCaller(p.caller, p.addr, &p.calls)
+	return p.caller, nil
 }
 
-func (t *Transport) runCaller(c *caller, addr string) {
+func (t *Transport) runCaller(c *caller, addr string, breaker *retry.Breaker) {
 	socket, err := t.dial(c.conn.peer, addr, callProtocol)
 	if err != nil {
+		breaker.Fail(err, retry.Now())
 		c.conn.close(err)
 	} else {
+		breaker.Succeed()
 		t.run(c.conn, socket, func(payload []byte) error {
 			id, reply, err := decodeCall(payload)
 			if err != nil {

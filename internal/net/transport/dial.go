@@ -11,6 +11,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/retry"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 const (
@@ -27,6 +29,17 @@ const (
 func redialDelay(failures int) time.Duration {
 	limit := redialStep * time.Duration(min(failures, maxRedialSteps))
 	return limit/2 + rand.N(limit/2+1)
+}
+
+// awaitRedial returns when a stream that has failed so often may be dialled, or has ended.
+func (t *Transport) awaitRedial(c *conn, failures int) {
+	kind := retry.Failover
+	if c.peer.IsSealer() { // They are few, and cannot dial a node themselves.
+		kind = retry.Vital
+	}
+	for failures > 0 && wait.For(c.ctx, redialDelay(failures)) && !t.redials.Take(kind, retry.Now()) {
+		failures++
+	}
 }
 
 // dial connects to a peer at addr, and checks that it is that peer.

@@ -3,9 +3,9 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/retry"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -25,6 +25,9 @@ func (t *Transport) streamTo(to wire.Peer) *conn {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peer(to)
+	if p.failures > 0 && (p.stream == nil || !p.stream.connected()) {
+		t.redials.Offer(1, retry.Now())
+	}
 	if p.stream != nil && p.stream.use() {
 		return p.stream
 	}
@@ -32,15 +35,20 @@ func (t *Transport) streamTo(to wire.Peer) *conn {
 		return nil
 	}
 	p.stream = t.newConn(to, false)
-	go t.dialStream(p.stream, p.addr, redialDelay(p.failures))
+	go t.dialStream(p.stream, p.addr, p.failures)
 	return p.stream
 }
 
-func (t *Transport) dialStream(c *conn, addr string, delay time.Duration) {
-	time.Sleep(delay)
+func (t *Transport) dialStream(c *conn, addr string, failures int) {
+	t.awaitRedial(c, failures)
 	socket, err := t.dial(c.peer, addr, streamProtocol)
 	if err != nil {
 		c.close(err)
+	}
+	if failures > 0 && err != nil {
+		t.redials.Failed()
+	} else if failures > 0 {
+		t.redials.Answered(1, retry.Now())
 	}
 	t.streamEnded(c, err == nil && t.runStream(c, socket))
 }
@@ -56,6 +64,9 @@ func (t *Transport) acceptStream(c *conn, socket *tls.Conn) {
 
 func (t *Transport) runStream(c *conn, socket *tls.Conn) (heard bool) {
 	c.recycles = true
+	t.mu.Lock()
+	t.peer(c.peer).calls.Succeed()
+	t.mu.Unlock()
 	return t.run(c, socket, func(payload []byte) error {
 		m, err := wire.DecodeCopy(payload)
 		if spare.Give(payload); err != nil {

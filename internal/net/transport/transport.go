@@ -27,6 +27,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/retry"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -104,6 +105,8 @@ type Transport struct {
 	encoding chan struct{}
 
 	greetings greetings
+	// redials bounds the dials of streams that have failed, by the messages that are for them.
+	redials retry.Budget
 
 	mu    sync.Mutex
 	peers map[wire.Peer]*peer
@@ -116,6 +119,8 @@ type peer struct {
 	stream   *conn   // where Send puts messages
 	caller   *caller // where Call puts requests
 	failures int     // dials in a row that failed
+	// calls keeps a peer that takes no connection from being dialled for every call.
+	calls retry.Breaker
 }
 
 // New returns a Transport whose connections all end with ctx.
@@ -166,6 +171,9 @@ func (t *Transport) Learn(peers []wire.PeerInfo) {
 			if p.caller != nil {
 				p.caller.conn.close(errReplaced)
 			}
+		}
+		if p.addr != info.Addr {
+			p.calls.Succeed()
 		}
 		p.addr, p.key = info.Addr, info.Key
 	}

@@ -34,9 +34,18 @@ func (s *Server) refuse(x *exchange, err error) {
 	if !x.publishing() && s.redirect(x, refusal.Nodes) {
 		status = http.StatusTemporaryRedirect
 	} else if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		x.w.Header().Set("Retry-After", "1")
+		askForWait(x.w.Header())
 	}
 	_ = x.sendJSON(status, &refusal) // A refusal is small, so nothing can refuse it.
+}
+
+// askForWait names a wait for a refusal that may pass. Our clients have a budget of retries, so theirs can be shorter than a second.
+func askForWait(h http.Header) {
+	h.Set("Retry-After", "1")
+	if h.Get(httpwire.HeaderRetryAfterMs) == "" {
+		h.Set(httpwire.HeaderRetryAfterMs, "50")
+	}
+	h.Set("Access-Control-Expose-Headers", "Retry-After, "+httpwire.HeaderRetryAfterMs)
 }
 
 // redirect points the reply at the first of nodes that is up and has not had

@@ -1,0 +1,107 @@
+package asking
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/net/retry"
+)
+
+// This file keeps an ask within the client's budget of retries, and away from the nodes that want no request now.
+
+// A cost is what an ask has sent, and what keeps it from sending more.
+type cost struct {
+	// credit is how many requests it has had the right to, and not sent, less the one that is free.
+	credit int
+	paid   bool // the budget has paid for the last
+	// asked says that the round has sent a request. One that has not does not count.
+	asked bool
+	// starved says that the next node is waiting for the budget, as it has for so many pauses.
+	starved bool
+	pauses  int
+	// notBefore has the times that nodes have named for putting this question again.
+	notBefore map[*remote.Node]time.Duration
+}
+
+// waitFor returns how long it is until n may be asked, or zero.
+func (s *asking[T]) waitFor(n *remote.Node, at time.Duration) time.Duration {
+	if s.Only != nil || n.IsFront() { // Any node may be at the end of a front's way.
+		return 0
+	}
+	return max(n.Breaker.Wait(at), s.notBefore[n]-at)
+}
+
+// passesOver reports whether n is not to be asked now. Its last failure then stands for this ask's.
+func (s *asking[T]) passesOver(n *remote.Node) bool {
+	if s.waitFor(n, remote.Now()) == 0 {
+		return false
+	}
+	if s.transient = true; s.failures[n] == nil {
+		s.record(n, n.Breaker.Cause())
+	}
+	return true
+}
+
+// affords reports whether another request may be sent, and pays for it.
+func (s *asking[T]) affords(kind retry.Kind) bool {
+	if s.paid = s.credit < 0; !s.paid {
+		s.credit--
+	}
+	s.starved = s.paid && !s.asker.Retries.Take(kind, remote.Now()) && !s.takeBack()
+	return !s.starved
+}
+
+// takeBack withdraws a request that is still in a queue, so that another can go in its place, and reports whether there was one.
+func (s *asking[T]) takeBack() bool {
+	i := slices.IndexFunc(s.waiting, func(a attempt) bool { return a.ticket.Take() })
+	if i >= 0 {
+		s.paid, s.transient = s.waiting[i].retry, true // The node that it leaves has not failed.
+		s.waiting = slices.Delete(s.waiting, i, i+1)
+	}
+	return i >= 0
+}
+
+// kind returns what a request to the round's next node is for.
+func (s *asking[T]) kind() retry.Kind {
+	switch {
+	case s.round > 0:
+		return retry.Repeat
+	case s.Vital:
+		return retry.Vital
+	}
+	return retry.Failover
+}
+
+// pause returns how long to wait when nobody can be asked, for a reason that is the client's own.
+func (s *asking[T]) pause() time.Duration {
+	most := min(FirstPause<<min(s.pauses, maxRounds), retry.MaxGap)
+	s.pauses++
+	return most/2 + rand.N(most/2)
+}
+
+// roundPause returns how long to wait before the next round. A wait that one node asks for holds up no other.
+func (s *asking[T]) roundPause() time.Duration {
+	own, asked, at := s.pause(), time.Duration(0), remote.Now()
+	if s.asked {
+		own = FirstPause<<s.round + rand.N(FirstPause)
+	}
+	for i, n := range s.queue {
+		if wait := s.notBefore[n] - at; i == 0 || wait < asked {
+			asked = wait
+		}
+	}
+	return max(own, asked)
+}
+
+// noteWait takes the wait that n, or a proxy before it, has asked for.
+func (s *asking[T]) noteWait(n *remote.Node, wait time.Duration) {
+	if wait <= 0 {
+		return
+	}
+	if s.notBefore == nil {
+		s.notBefore = map[*remote.Node]time.Duration{}
+	}
+	s.notBefore[n] = remote.Now() + wait
+}
