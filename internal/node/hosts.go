@@ -60,7 +60,9 @@ func (h recoveryHost) Delivering(c *recovery.Copy, since time.Duration, epoch ui
 	return h.n.links.Delivering(c.State(), since, epoch)
 }
 
-func (h recoveryHost) Computing() bool { return h.n.queue.Running() > 0 }
+func (h recoveryHost) ProvenElsewhere(c *recovery.Copy) bool {
+	return h.n.peers.Provers(h.shard(c)) > 0
+}
 
 func (h recoveryHost) Late() bool { return h.n.strain.Late() }
 
@@ -93,6 +95,8 @@ func (h recoveryHost) Based(c *recovery.Copy, fresh bool) {
 		n.readers.Offer(s)
 	}
 }
+
+func (h recoveryHost) Opened(c *recovery.Copy) { h.n.readers.Open(h.shard(c)) }
 
 func (h recoveryHost) Withdrawn(c *recovery.Copy) { h.n.readers.Close(h.shard(c)) }
 

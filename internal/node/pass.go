@@ -36,10 +36,7 @@ func (n *Node) advance(s *shards.Shard) {
 		n.retire(s)
 	}
 	damaged := s.Is(recovery.Damaged)
-	if n.recovery.Advance(s.Copy) {
-		n.readers.Open(s)
-	}
-	if damaged {
+	if n.recovery.Advance(s.Copy); damaged {
 		s.Evict()
 		return
 	}
@@ -52,12 +49,12 @@ func (n *Node) advance(s *shards.Shard) {
 		need := cores.Spare
 		if s.AwaitsCommit() {
 			need = cores.ForCommit
-		} else if s.Serves() && !s.Mirrored() && !n.aids.StandsBy(s) {
+		} else if s.Active() && !s.Mirrored() && !n.aids.StandsBy(s) {
 			need = cores.ForSeal
 		}
 		n.queue.Add(s, need)
 	}
-	if s.Serves() && n.session.Informed() && n.log.Settled() {
+	if s.Active() && n.session.Informed() && n.log.Settled() {
 		s.LogOutcomes(n.log.AddOutcomes)
 		before := len(n.session.Report().Attestations)
 		n.session.Report().Attestations = s.Attest(n.session.Report().Attestations)

@@ -30,8 +30,8 @@ func (n *Node) tickPeers() {
 	// A pulse goes without batches, so that it can overtake them.
 	n.sendToPeers()
 	n.peers.DraftPulses(wire.Pulse{
-		MaxShardBytes: n.config.MaxShardBytes, Starting: n.strain.Starting(),
-		BusyPercent: n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
+		MaxShardBytes: n.config.MaxShardBytes,
+		BusyPercent:   n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
 	}, n.room.Declines)
 	n.aids.AskInPulses()
 	n.room.TellPeers()
@@ -68,7 +68,7 @@ func (n *Node) review() {
 			continue
 		}
 		status.Replicas++
-		if !s.Ready() {
+		if !s.Whole() {
 			status.Unready++
 		}
 		if !n.session.Informed() {
@@ -98,8 +98,6 @@ func (n *Node) reviewStrain() {
 		Delay: n.queue.DelayOf(cores.ForSeal), MachinePercent: int(n.meter.Pace().MachinePercent), Starting: starting,
 		Writing: n.peers.RecentWrites()+n.heat.Followed() >= peers.BusyPulses,
 	})
-	_, refused := n.intake.Answered()
-	n.store.Hurry(starting && refused > 0 && n.recovery.Awaited())
 	if n.config.Busy == nil {
 		coldCores = 0 // Simulated reads take no time.
 	}

@@ -44,8 +44,8 @@ type Pulse struct {
 	Stuck       bool          // its disk is full or does not finish fsyncs
 	Lack        Reason        // DiskFull or MemoryFull, if it is short of room
 	Deaf        bool          // it hears no healthy pulse from the receiver
-	Starting    bool          // it has yet to check some of its stored shards, or to catch up on them
 	Unready     []uint32      // the shared shards that it is recovering or repairing, ascending
+	Unchecked   []uint32      // those that are on their way from its store to their first proof, ready or not
 	Silent      []Peer        // the peers that it takes for dead, and had not known to be late
 	// SplitRoom has the room that it sets aside for the upper half of each shared shard that is to split.
 	SplitRoom []ShardBytes
@@ -84,7 +84,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	c.Bool(&p.Stuck)
 	codec.Uint(c, &p.Lack)
 	c.Bool(&p.Deaf)
-	c.Bool(&p.Starting)
+	codec.Each(c, &p.Unchecked, codec.Uint[uint32])
 	codec.Each(c, &p.Unready, codec.Uint[uint32])
 	codec.Each(c, &p.Silent, codec.Uint[Peer])
 	codec.List(c, &p.SplitRoom)

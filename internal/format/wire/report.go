@@ -63,7 +63,7 @@ type Report struct {
 	// Hold is nil unless epochs are held for archives.
 	Hold    *HoldCost
 	Pace    *Pace    // nil after an interim seal
-	Unready []uint32 // the shards it follows whose cut at Epoch it does not hold
+	Unready []uint32 // the shards it follows whose cut at Epoch it does not hold, or has not checked
 	Found   []uint32 // some shards on its disk that it is not listed for, and did not see released
 	Stalled []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
 	Lags    []Lag    // one for each of Unready

@@ -49,7 +49,7 @@ func (x *Exchange) AskInPulses() {
 }
 
 func (x *Exchange) askFor(s *shards.Shard) {
-	if !s.Listed() || !s.Cold || !s.Member() || !s.Linked() || x.host.KeepsTerms(s) {
+	if !s.Listed() || !s.Cold || !s.Member() || !s.Linked() || s.Unchecked() || x.host.KeepsTerms(s) {
 		return
 	}
 	p, now := x.peers.Get(s.State().Primary), x.env.Now()
@@ -202,7 +202,7 @@ func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
 		for _, to := range x.owedAids(s, batch) {
 			a.WantsMultiproof, a.WantsStateDiff = a.WantsMultiproof || to.Has(wire.MultiproofFollows), a.WantsStateDiff || to.Has(wire.StateDiffsFollow)
 		}
-		if s.Leads() {
+		if s.Leads() || s.Unchecked() { // That attests only what it has tried on its own pages (R10).
 			continue
 		}
 		a.Given, _ = aidedOf(s).Multiproof(batch.Position, s.State().Primary)

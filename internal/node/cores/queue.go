@@ -77,7 +77,7 @@ func (q *Queue[T]) Add(s *shards.Shard, need Need) {
 	assert.That(s.Idle(), "one job at a time uses a shard")
 	s.BeginComputing()
 	now := q.env.Now()
-	*addedAt(s), q.waiting[need] = now, append(q.waiting[need], waitingShard{s, now, !s.Serves()})
+	*addedAt(s), q.waiting[need] = now, append(q.waiting[need], waitingShard{s, now, !s.Active()})
 }
 
 // Waiting reports whether any shard waits for a core.
@@ -104,7 +104,7 @@ func (q *Queue[T]) DelayOf(need Need) time.Duration {
 // Outlasts reports whether the computing of some shard that serves has taken longer than d, with its wait.
 func (q *Queue[T]) Outlasts(d time.Duration) bool {
 	now := q.env.Now()
-	return slices.ContainsFunc(q.shards.All(), func(s *shards.Shard) bool { return s.Computing() && s.Serves() && now-*addedAt(s) > d })
+	return slices.ContainsFunc(q.shards.All(), func(s *shards.Shard) bool { return s.Computing() && s.Active() && now-*addedAt(s) > d })
 }
 
 // next takes the shard to compute next off its queue. Spare work

@@ -55,12 +55,12 @@ func (m *Meter) Report() {
 		switch lag := &stateOf(s).lag; {
 		case !s.Listed() || !s.Follows():
 			*lag = wire.Lag{}
-		case s.Ready() && s.Linked():
+		case s.Whole() && s.Linked():
 			if *lag = (wire.Lag{}); s.Member() && m.pinTooLarge(s.Copy) {
 				r.Stalled = append(r.Stalled, s.Shard())
 			}
 		default:
-			if m.peers.CopyStalled(s) {
+			if lag.Attests = s.Ready() && s.Linked(); !lag.Attests && m.peers.CopyStalled(s) {
 				r.Stalled, lag.Stalled = append(r.Stalled, s.Shard()), lag.Stalled+elapsed
 			}
 			lag.Shard, lag.For = s.Shard(), lag.For+elapsed

@@ -26,6 +26,16 @@ func (ps *Set) AbleMembers(s *shards.Shard) (able int) {
 	return able
 }
 
+// Provers counts those of them that have checked it.
+func (ps *Set) Provers(s *shards.Shard) (provers int) {
+	for _, id := range s.State().Members {
+		if ps.Proves(id, s.Shard()) {
+			provers++
+		}
+	}
+	return provers
+}
+
 // Vital reports whether s has no quorum without this node's copy.
 //
 // It takes a member that has yet to be heard from to be well, or all shards would be vital at a start.
@@ -34,7 +44,7 @@ func (ps *Set) AbleMembers(s *shards.Shard) (able int) {
 func (ps *Set) Vital(s *shards.Shard) bool {
 	able := 0
 	for _, id := range s.State().Members {
-		if p := ps.byID[id]; p != nil && !ps.Silent(p) && (!p.Lacks(s.Shard()) || p.Pulse.Starting && !s.Member()) {
+		if p := ps.byID[id]; p != nil && !ps.Silent(p) && (!p.Lacks(s.Shard()) || Lists(p.Pulse.Unchecked, s.Shard()) && !s.Member()) {
 			able++
 		}
 	}
@@ -120,8 +130,8 @@ func (ps *Set) LiveFeeder(state *wire.ShardState) wire.Peer {
 	return usual
 }
 
-// MayNeedMend reports whether s lacks the sealed cut here, and is not known to have it on both
+// MayNeedMend reports whether s lacks the sealed cut here or has yet to check it, and is not known to have it on both
 // other members. One alone may find its damage only as it is copied.
 func (ps *Set) MayNeedMend(s *shards.Shard) bool {
-	return s.Member() && (!s.Ready() || !s.Linked()) && ps.AbleMembers(s) < 2
+	return s.Member() && (!s.Whole() || !s.Linked()) && ps.Provers(s) < 2
 }

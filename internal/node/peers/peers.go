@@ -155,6 +155,11 @@ func (ps *Set) Able(id wire.Peer, shard uint32) bool {
 	return p != nil && p.Pulse.Boot != 0 && !ps.Silent(p) && !p.Lacks(shard)
 }
 
+// Proves reports whether an able peer has checked its copy too.
+func (ps *Set) Proves(id wire.Peer, shard uint32) bool {
+	return ps.Able(id, shard) && !Lists(ps.byID[id].Pulse.Unchecked, shard)
+}
+
 // ReviewDue reports whether some peer may have begun to fail since the last Review.
 func (ps *Set) ReviewDue() bool { return ps.env.Now() >= ps.reviewAt }
 

@@ -69,13 +69,17 @@ func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
 			continue
 		}
 		unready, leads := !s.Ready() || s.Abdicated() || declines(s), s.State().Primary == ps.session.Self() || s.Mirrored()
-		if !unready && (ps.busy || !leads) {
+		unchecked := s.Unchecked()
+		if !unready && !unchecked && (ps.busy || !leads) {
 			continue
 		}
 		for _, id := range s.State().Followers() {
 			if p := ps.byID[id]; p != nil {
 				if p.led = p.led || leads; unready {
 					p.Draft.Unready = append(p.Draft.Unready, s.Shard())
+				}
+				if unchecked {
+					p.Draft.Unchecked = append(p.Draft.Unchecked, s.Shard())
 				}
 			}
 		}
@@ -94,7 +98,7 @@ func (ps *Set) SpacePulses() {
 func (p *Peer) spacePulse(busy bool) {
 	pulse, every := p.Draft, uint64(liveness.SparsePulses)
 	switch {
-	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
+	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready)+len(pulse.Unchecked)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
 		p.Pulse.Boot == 0 || p.Pulse.Deaf:
 		every = 1
 	case p.led:

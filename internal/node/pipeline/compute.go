@@ -68,7 +68,7 @@ func NewComputer(c ComputerConfig) *Computer {
 // opening key too, or is a mirror or a learner that starts from nothing.
 func (c *Computer) TakesLong(s *shards.Shard) bool {
 	_, batches := s.Uncomputed()
-	return len(batches) > 0 && (reshapes(batches[0]) || s.Follows() && !s.Member() && (!s.Serves() || c.keepsTerms(s) && !s.Prover.Ready(true)))
+	return len(batches) > 0 && (reshapes(batches[0]) || s.Follows() && !s.Member() && (!s.Active() || c.keepsTerms(s) && !s.Prover.Ready(true)))
 }
 
 // A Task applies one shard's new batches and moves its commitment.

@@ -45,14 +45,10 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 			class = machine.Urgent
 		}
 	}
-	checks := 0
-	if attempts[0].chore == checking {
-		checks = 1
-	}
-	m.queue.running, m.queue.checks = m.queue.running+1, m.queue.checks+checks
+	m.queue.running++
 	var err error
 	return job(class, func() { err = m.build(attempts) }, func() []Job {
-		m.queue.running, m.queue.checks = m.queue.running-1, m.queue.checks-checks
+		m.queue.running--
 		if err != nil {
 			m.host.StoreFailed(err)
 		}
@@ -65,10 +61,8 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 
 func (m *Manager) newAttempt(c *Copy) *attempt {
 	a := &attempt{copy: c, state: *c.State(), chore: c.chore, empty: c.state == Absent, stages: c.start, oldestID: m.host.OldestID()}
-	// After a full stop every check is vital. They must not wait for the readers' retries,
-	// nor starve the batches of the shards that are back.
-	a.patient = !quick(c) && (!c.repair.vital || c.chore == checking && m.host.Computing()) && !m.mirrors(c)
-	if c.Serves() || c.state == Unchecked {
+	a.patient = !quick(c) && !c.repair.vital && !m.mirrors(c)
+	if c.Active() || c.state == Replaying {
 		a.slice = c.slice
 	}
 	if c.chore < refilling {
@@ -80,7 +74,7 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 	if c.chore == refilling {
 		return a
 	}
-	a.chore, a.checked, a.reservation = repairing, c.Serves(), m.host.Reserve(c)
+	a.chore, a.sound, a.reservation = repairing, c.trust != suspect, m.host.Reserve(c)
 	a.beside = min(m.queue.running+len(m.queue.waiting), m.turns()) - 1
 	if plan := &c.repair; plan.target != nil {
 		a.state, a.ownNotes = *plan.target, c.OwnNotes()
@@ -129,8 +123,10 @@ func (m *Manager) finishAttempt(a *attempt, err error) {
 func (m *Manager) finishLoad(a *attempt, err error) {
 	c := a.copy
 	m.queue.loading--
-	if err == nil {
-		c.state = Unchecked
+	if m.setTrust(c, suspect); err == nil {
+		if c.fallback == (fallback{}) && !m.unread.aside {
+			m.setTrust(c, unchecked)
+		}
 		m.setBase(c, a.base, a.ids)
 		return
 	}
@@ -151,8 +147,8 @@ func (m *Manager) finishLoad(a *attempt, err error) {
 func (m *Manager) finishCheck(c *Copy, err error) {
 	if err != nil {
 		m.Failed(c, err)
-	} else if c.fallback = (fallback{}); c.state == Unchecked {
-		c.state = Replaying
+	} else if c.fallback = (fallback{}); c.state == Replaying {
+		m.setTrust(c, checked)
 	}
 }
 
@@ -161,6 +157,9 @@ func (m *Manager) finishRepair(a *attempt, err error) {
 	if err == nil {
 		if c.fallback = (fallback{}); a.state.Cut.Seq > 0 {
 			m.counts.Repairs++
+		}
+		if !a.sound {
+			m.setTrust(c, checked)
 		}
 		m.setBase(c, a.base, a.ids)
 		return

@@ -59,7 +59,7 @@ type attempt struct {
 	state   wire.ShardState
 	chore   chore
 	empty   bool // the store has nothing of the shard
-	checked bool // what it has is being served
+	sound   bool // what it has is not suspect
 	sources []Source
 	// pin, unless nil, is a pinned cut to copy before the newest.
 	pin *wire.ShardState
@@ -134,7 +134,7 @@ func (b *Builder) build(attempts []*attempt) error {
 }
 
 // load computes a shard's commitment from its stored page list. Before the replica
-// attests or serves, it compares that with the sealers', and a check or a repair
+// attests, it compares that with the sealers'. Before it serves, a check or a repair
 // compares the list with the stored keys and value hashes (R10).
 func (b *Builder) load(a *attempt) error {
 	if err := b.fetchKey(a); err != nil {
@@ -196,7 +196,7 @@ func (b *Builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside, Patient: a.stillPatient, GiveWay: b.giveWay(a), Fits: a.reservation.Fits, Checked: a.checked,
+		Reached: a.stages.end, Beside: a.beside, Patient: a.stillPatient, GiveWay: b.giveWay(a), Fits: a.reservation.Fits, Sound: a.sound,
 	}
 	if !slices.Contains(state.Mirrors, b.Self) {
 		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources, a.stillPatient) }

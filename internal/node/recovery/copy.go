@@ -9,35 +9,35 @@ import (
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
-// A State is how far a copy has come. Only one that has reproduced the sealed commitment
-// from pages that were checked is served (R10).
+// A State is how far a copy has come. It attests once it has reproduced the sealed commitment
+// from its page list, and is served only once its pages have been checked against that list too (R10).
 //
-//	Stored ──loaded──> Unchecked ──checked──┐
+//	Stored ──────────────loaded─────────────┐
 //	                                        v
-//	Absent, Unusable ──────repaired────> Replaying ──reproduces the commitment──> Serving <──> Behind
+//	Absent, Unusable ──────repaired────> Replaying ──reproduces the commitment──> Current <──> Behind
 //	           ^
 //	           └──no job uses it── Damaged <── any copy that is loaded, computed or read
 //
-// A repair begins by giving up the base, which makes a copy Unusable, or Behind if it serves. One that no
+// The check goes on beside all that, unless the copy is suspect: see check.go.
+// A repair begins by giving up the base, which makes a copy Unusable, or Behind if it was Current. One that no
 // peer repairs is Stored again, if its store and its batches lead to the sealed cut. So is a former holder,
 // which is never repaired, if it has batches that its store lacks. The upper half of a
-// split starts as Unchecked if its parent is, and otherwise as Replaying.
+// split starts as Replaying, and is trusted as far as its parent.
 type State uint8
 
 // The states of a copy.
 const (
 	Absent    State = iota // the store has nothing of it
 	Stored                 // the store has it, and it has yet to be loaded
-	Unchecked              // it has a base, whose pages have not been compared with their list
 	Unusable               // the store may have some of it, but only a repair can give it a base
-	Replaying              // it has a sound base, and has yet to reproduce the sealed commitment
-	Serving                // it is offered to readers, and takes batches
-	Behind                 // it is offered to readers for the epochs that it has, and is being repaired
+	Replaying              // it has a base, and has yet to reproduce the sealed commitment
+	Current                // it takes batches, and is offered to readers once it is checked
+	Behind                 // it is being repaired, and is still offered for the epochs that it has
 	Damaged                // it is to be reset as soon as no job uses it
 )
 
 func (s State) String() string {
-	return [...]string{"absent", "stored", "unchecked", "unusable", "replaying", "serving", "behind", "damaged"}[s]
+	return [...]string{"absent", "stored", "unusable", "replaying", "current", "behind", "damaged"}[s]
 }
 
 // A chore is what a job is doing to a copy, or is queued to. A copy has one at a time.
@@ -47,7 +47,7 @@ const (
 	idle chore = iota
 	computing
 	loading   // its page list, which is quick
-	checking  // all its pages against that list
+	checking  // all the pages of a suspect copy against that list
 	refilling // a former holder, from the folders that are set aside
 	repairing
 	outrun // repairing, but it has given up the batches since its cut, and takes no more
@@ -61,11 +61,13 @@ type Copy struct {
 
 	state    State
 	chore    chore
+	trust    trust
+	check    *check            // while it is unchecked
 	slice    *commitment.Slice // set with the first base
 	listed   bool
 	retryAt  time.Duration // when a chore that failed may be tried again
 	warnAt   time.Duration // when an error that may pass is next logged
-	openedAt time.Duration // when it last began to serve
+	openedAt time.Duration // when it last became Current from Replaying
 	// oversized says that its last repair was given up for want of memory. That can happen in any state.
 	oversized bool
 
@@ -92,12 +94,18 @@ type Copy struct {
 func (c *Copy) Is(state State) bool { return c.state == state }
 
 // Ready reports whether c can take the next batch.
-func (c *Copy) Ready() bool { return c.state == Serving }
+func (c *Copy) Ready() bool { return c.state == Current }
+
+// Active reports whether c has reproduced a sealed commitment, and so may attest.
+func (c *Copy) Active() bool { return c.state == Current || c.state == Behind }
 
 // Serves reports whether readers may use c.
-func (c *Copy) Serves() bool { return c.state == Serving || c.state == Behind }
+func (c *Copy) Serves() bool { return c.Active() && c.trust == checked }
 
-// OpenedAt returns when c last began to serve.
+// Whole reports whether c is ready and serves. Only then does it count as a copy of its shard.
+func (c *Copy) Whole() bool { return c.Ready() && c.Serves() }
+
+// OpenedAt returns when c last became active.
 func (c *Copy) OpenedAt() time.Duration { return c.openedAt }
 
 // Slice returns the shard's part of the opening key, once c has had a base.
@@ -147,21 +155,27 @@ func (c *Copy) StoredSeq() uint64 { return c.storedSeq }
 // Checkpointed notes, from the WAL, which batch the store had of c before the start.
 func (c *Copy) Checkpointed(seq uint64) { c.checkpointSeq = seq }
 
-// Advance makes the changes of state that need no job, and reports whether c has begun to serve.
-func (m *Manager) Advance(c *Copy) (opened bool) {
+// Advance makes the changes of state that need no job.
+func (m *Manager) Advance(c *Copy) {
 	switch {
 	case c.state == Damaged && c.AtRest():
 		c.Reset()
 		c.state = Unusable
+		m.setTrust(c, suspect) // A repair may have ended meanwhile.
 	// A copy that is leaving or ahead is not told the commitment of its cut, and is checked read by read.
-	case c.state == Replaying && c.listed && (c.Holds() || !c.Follows() || m.ahead(c)):
-		c.state, c.openedAt = Serving, m.env.Now()
-		m.Unreplayed.Forget(c.Shard())
-		m.logStart(c)
-		return true
+	case c.state == Replaying && c.trust != suspect && c.listed && (c.Holds() || !c.Follows() || m.ahead(c)):
+		if c.state, c.openedAt = Current, m.env.Now(); c.Serves() {
+			m.open(c)
+		}
 	}
 	m.reviewCheck(c)
-	return false
+}
+
+// open follows when c has begun to serve.
+func (m *Manager) open(c *Copy) {
+	m.Unreplayed.Forget(c.Shard())
+	m.logStart(c)
+	m.host.Opened(c)
 }
 
 // Damage takes a copy out of service until it is repaired.
@@ -172,14 +186,15 @@ func (m *Manager) Damage(c *Copy, err error) {
 	m.env.Log().Warn("a replica is damaged, and will be repaired", "shard", c.Shard(), "error", err)
 	m.counts.Damaged++
 	c.state, c.fallback.damaged = Damaged, true
+	m.setTrust(c, suspect)
 	m.doubtPins(c)
 	m.host.Withdrawn(c)
 	m.host.Touch(c)
 }
 
-// FoundDamaged takes the word of a reader, which counts only for a copy that still serves.
+// FoundDamaged takes the word of a reader, which counts only for a copy that is still active.
 func (m *Manager) FoundDamaged(number uint32, err error) {
-	if c := m.find(number); c != nil && c.Serves() {
+	if c := m.find(number); c != nil && c.Active() {
 		m.Damage(c, err)
 	}
 }
@@ -199,9 +214,7 @@ func (m *Manager) Adopt(half, parent *Copy, r *replica.Retirement) bool {
 	if half.state != Absent || half.chore != idle {
 		return false
 	}
-	if parent.state == Unchecked {
-		half.state = Unchecked
-	}
+	m.setTrust(half, parent.trust)
 	half.Commits++
 	m.setBase(half, r.Child, r.ChildIDs)
 	return true
@@ -212,6 +225,7 @@ func (m *Manager) Erase(c *Copy) {
 	m.host.Withdrawn(c)
 	c.Reset()
 	c.state, c.storedSeq = Absent, 0
+	m.setTrust(c, suspect)
 	m.Unreplayed.Forget(c.Shard())
 }
 
@@ -227,24 +241,24 @@ func (c *Copy) PartlyErased() {
 func (c *Copy) dropBase() {
 	c.Reset()
 	switch c.state {
-	case Serving:
+	case Current:
 		c.state = Behind
-	case Unchecked, Replaying:
+	case Replaying:
 		c.state = Unusable
 	}
 }
 
 func (m *Manager) setBase(c *Copy, base *replica.Batch, ids replica.IDs) {
 	// Terms left from a damaged state are not built upon.
-	fresh := !c.Serves()
+	fresh := !c.Active()
 	if fresh {
 		c.slice = base.Slice
 	}
 	switch c.state {
-	case Absent, Unusable:
+	case Absent, Stored, Unusable:
 		c.state = Replaying
 	case Behind:
-		c.state = Serving
+		c.state = Current
 	}
 	c.oversized = false
 	c.SetBase(base, ids)

@@ -216,7 +216,7 @@ func (m *Manager) tendPins() []Job {
 	w.tendAt = now + pinReview
 	var later func() []Job
 	for _, c := range m.copies {
-		if !m.keepsPins(c) || !c.Ready() || c.chore >= repairing {
+		if !m.keepsPins(c) || !c.Whole() || c.chore >= repairing {
 			continue
 		}
 		storedSeq, _ := m.store.StoredSeq(c.Shard())
@@ -329,7 +329,7 @@ func (m *Manager) DoubtPin(number uint32, seq uint64) bool {
 func (m *Manager) pinnedVersions() (list []scrubbed) {
 	const leastBytes = 16 << 10 // for reading its page list
 	for _, c := range m.copies {
-		if !c.Ready() {
+		if !c.Whole() {
 			continue
 		}
 		for _, p := range m.pinnedCuts(c) {

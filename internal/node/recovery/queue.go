@@ -19,7 +19,6 @@ type queue struct {
 	waiting []*Copy
 	sorted  bool // waiting is in the order of rank
 	running int  // jobs
-	checks  int  // those of them that begin with a check
 	loading int  // copies whose page lists are being read
 }
 
@@ -46,19 +45,18 @@ func (c *Copy) ExpectBatches() { c.lag.since = 0 }
 func (m *Manager) Loading() bool { return m.queue.loading > 0 }
 
 // Busy reports whether any load, check or repair runs or waits.
-func (m *Manager) Busy() bool { return m.queue.running > 0 || len(m.queue.waiting) > 0 }
+func (m *Manager) Busy() bool {
+	return m.queue.running > 0 || len(m.queue.waiting) > 0 || m.checks.running > 0
+}
 
 // Starting reports whether any copy is still on its way from the store into service.
-func (m *Manager) Starting() bool { return slices.ContainsFunc(m.copies, (*Copy).starting) }
-
-// Awaited reports whether a shard has no quorum without one of those.
-func (m *Manager) Awaited() bool {
-	return slices.ContainsFunc(m.copies, func(c *Copy) bool { return c.starting() && c.repair.vital })
+func (m *Manager) Starting() bool {
+	return m.checks.running > 0 || slices.ContainsFunc(m.copies, (*Copy).starting)
 }
 
 // starting is false once a chore has failed, since that may go on for ever.
 func (c *Copy) starting() bool {
-	replaying := c.state == Unchecked && !c.AtRest()
+	replaying := c.state == Replaying && !c.AtRest()
 	return (c.chore >= loading || replaying) && c.storedSeq > 0 && c.openedAt == 0 && !c.FailedSince(0)
 }
 
@@ -67,7 +65,7 @@ func (m *Manager) rank(c *Copy) int {
 	switch {
 	case c.chore == loading:
 		return 0
-	case c.repair.vital || c.hot():
+	case c.repair.vital:
 		return 1
 	case c.chore == checking || c.repair.target != nil:
 		return 2 // They gather batches while they wait.
@@ -79,24 +77,12 @@ func (m *Manager) rank(c *Copy) int {
 	return 5
 }
 
-// hot reports whether c is a stored copy of a shard that has mirrors. Its readers' retries cost more than its check.
-func (c *Copy) hot() bool { return c.starting() && len(c.State().Mirrors) > 0 }
+// seat orders the copies of one rank, so that each shard is first ready on the member that is to lead it.
+func (m *Manager) seat(c *Copy) int { return slices.Index(c.State().Members, m.config.Self) }
 
-// seat orders the copies of one rank. When all nodes start together, each shard is then first ready on the
-// member that is to lead it, and has its quorum after two thirds of the work.
-func (m *Manager) seat(c *Copy) int {
-	members := c.State().Members
-	if c.hot() {
-		return -2
-	} else if i := slices.Index(members, m.config.Self); i >= 0 || c.chore != checking {
-		return i
-	}
-	return len(members)
-}
-
-// reviewCheck queues the check of a loaded copy, once it is clear that no repair will make one.
+// reviewCheck queues the check of a suspect copy, once it is clear that no repair will make one.
 func (m *Manager) reviewCheck(c *Copy) {
-	if c.state == Unchecked && c.AtRest() && c.listed && (c.Linked() || !c.Follows() || m.ahead(c)) &&
+	if c.state == Replaying && c.trust == suspect && c.AtRest() && c.listed && (c.Linked() || !c.Follows() || m.ahead(c)) &&
 		m.env.Now() >= c.retryAt && c.Base().Seq >= min(c.fallback.replayTo, c.Head().Seq) {
 		m.queue.add(c, checking)
 	}
@@ -194,8 +180,7 @@ func (m *Manager) replays(c *Copy, halves ...*Copy) bool {
 }
 
 // Start returns the loads, checks and repairs that are to begin, one for each core. They wait for peers and the
-// disk much of the time, which leaves room for the other shards. Vital ones do not wait for the others to end,
-// except that a check waits for other checks, which it would only slow down.
+// disk much of the time, which leaves room for the other shards. Vital ones do not wait for the others to end.
 func (m *Manager) Start() (jobs []Job) {
 	q, now := &m.queue, m.env.Now()
 	if !q.sorted {
@@ -206,7 +191,7 @@ func (m *Manager) Start() (jobs []Job) {
 	for i := 0; i < len(q.waiting); {
 		c := q.waiting[i]
 		free := turns - q.running - kept
-		if c.repair.vital && c.chore != loading && (c.chore != checking || q.checks < turns) {
+		if c.repair.vital && c.chore != loading {
 			free += turns
 		}
 		if free <= 0 {
@@ -230,7 +215,7 @@ func (m *Manager) Start() (jobs []Job) {
 			c.Shed(c.storedSeq)
 		}
 	}
-	return jobs
+	return append(jobs, m.startChecks()...)
 }
 
 // turns returns how many jobs may run. They share the cores equally with the node's batches, so fewer do when those are late.

@@ -6,72 +6,51 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-func TestTheChecksAfterAFullStop(t *testing.T) {
+func TestTheOrderOfTheChecks(t *testing.T) {
 	f := newFake(t)
-	for i, members := range [][]wire.Peer{{2, 3, 4}, {2, 3, self}, {2, self, 3}, {self, 2, 3}} {
-		c := f.Add(replica.New(replicaHost{}, self, 1, uint32(i+1)))
-		c.SetState(&wire.ShardState{Shard: c.Shard(), Members: members, Cut: wire.Position{Seq: 1}}, 1)
-		f.queue.add(c, checking)
-		c.repair.vital = true
+	f.proven = []uint32{2, 5}
+	shardOf := map[*store.Version]uint32{}
+	for i, state := range []wire.ShardState{
+		{Members: []wire.Peer{2, 3, 4}},
+		{Members: []wire.Peer{self, 2, 3}},
+		{Members: []wire.Peer{2, 3, self}},
+		{Members: []wire.Peer{2, self, 3}},
+		{Members: []wire.Peer{2, 3, self}, Primary: self},
+	} {
+		c, v := f.Add(replica.New(replicaHost{}, self, 1, uint32(i+1))), new(store.Version)
+		state.Shard, shardOf[v] = c.Shard(), c.Shard()
+		c.SetState(&state, 1)
+		f.setTrust(c, unchecked)
+		f.setBase(c, &replica.Batch{Computed: replica.Computed{Version: v}}, replica.IDs{})
 	}
 	var order []uint32
-	f.build = func(attempts []*attempt) error {
-		order = append(order, attempts[0].state.Shard)
-		return nil
+	var classes []machine.Class
+	f.checkSome = func(v *store.Version, _ []byte, _ int) ([]byte, error) {
+		order = append(order, shardOf[v])
+		return nil, nil
 	}
-	for _, want := range []machine.Class{machine.Urgent, machine.Patient} {
-		jobs := f.Start()
-		if len(jobs) != f.turns() {
-			t.Fatalf("%d checks run at once, want %d", len(jobs), f.turns())
-		}
-		for _, job := range jobs {
-			if job.Class != want {
-				t.Errorf("with computing=%v got the class %v, want %v", f.computing, job.Class, want)
-			}
-			job.Work()
-			job.Done()
-		}
-		f.computing = true
-	}
-	if want := []uint32{4, 3, 2, 1}; !slices.Equal(order, want) {
-		t.Errorf("got the order %v, want %v", order, want)
-	}
-}
-
-func TestALateNodeChecksOneCopyAtATimeAndHotOnesFirst(t *testing.T) {
-	f := newFake(t)
-	f.late = true
-	for i, mirrors := range [][]wire.Peer{nil, {4, 5}} {
-		c := f.Add(replica.New(replicaHost{}, self, 1, uint32(i+1)))
-		c.SetState(&wire.ShardState{Shard: c.Shard(), Members: []wire.Peer{self, 2, 3}, Mirrors: mirrors, Cut: wire.Position{Seq: 1}}, 1)
-		f.queue.add(c, checking)
-		c.storedSeq, c.repair.vital = 1, mirrors == nil
-	}
-	for _, want := range []uint32{2, 1} {
-		f.build = func(attempts []*attempt) error {
-			if got := attempts[0].state.Shard; got != want {
-				t.Errorf("it checked shard %d, want %d", got, want)
-			}
-			return nil
-		}
-		jobs := f.Start()
-		if len(jobs) != 1 || jobs[0].Class != machine.Patient || !f.Starting() {
-			t.Fatalf("got the jobs %v and starting=%v, want one that yields", jobs, f.Starting())
+	for jobs := f.Start(); len(jobs) > 0; {
+		if len(jobs) > f.Cores()+1 {
+			t.Fatalf("%d checks run at once", len(jobs))
 		}
 		jobs[0].Work()
-		jobs[0].Done()
+		classes, jobs = append(classes, jobs[0].Class), append(jobs[1:], jobs[0].Done()...)
 	}
-	if f.Starting() {
-		t.Error("it is still starting")
+	if want := []uint32{5, 4, 3, 2, 1}; !slices.Equal(order, want) {
+		t.Errorf("got the order %v, want %v", order, want)
+	}
+	if want := []machine.Class{machine.Vital, machine.Vital, machine.Vital, machine.Upkeep, machine.Upkeep}; !slices.Equal(classes, want) {
+		t.Errorf("got the classes %v, want %v", classes, want)
 	}
 }
 
 func TestAStartEndsWithItsFirstFailure(t *testing.T) {
 	for story, want := range map[string]bool{
-		"found": true, "found ok seal6 1s": true, "found ok seal6 1s fails 1s": false, "seal5": false, serving + "seal6 1s": false,
+		"found": true, "found ok seal6 1s": true, "found ok seal6 piece 1s fails 1s": false, "seal5": false, serving + "seal6 1s": false,
 	} {
 		f := newFake(t)
 		if f.play(story); !f.Busy() || f.Starting() != want {

@@ -41,9 +41,9 @@ type Host interface {
 	Sources(c *Copy) []Source
 	// Delivering reports whether the copy's feeder has, since the given time, sent batches from before an epoch.
 	Delivering(c *Copy, since time.Duration, epoch uint64) bool
-	// Computing reports whether the node is applying batches.
-	Computing() bool
-	// Late reports whether those have lately waited too long for a core.
+	// ProvenElsewhere reports whether another member is known to serve the shard.
+	ProvenElsewhere(c *Copy) bool
+	// Late reports whether the node's batches have lately waited too long for a core.
 	Late() bool
 	// MayRepair reports whether the node has the room for a repair of c.
 	MayRepair(c *Copy) bool
@@ -58,6 +58,8 @@ type Host interface {
 	Repairing(c *Copy)
 	// Based tells that c has a new base. With fresh, nothing that was computed from the last may be used.
 	Based(c *Copy, fresh bool)
+	// Opened tells that readers may use c.
+	Opened(c *Copy)
 	// Withdrawn tells that readers must be kept from c.
 	Withdrawn(c *Copy)
 	// Noticed tells of damage that takes no copy out of service.
@@ -125,8 +127,10 @@ type Manager struct {
 	host    Host
 	store   Index
 	builder *Builder
-	build   func([]*attempt) error // the builder's, but in tests
 	counts  *Counts
+	// These are the builder's and its store's, but in tests.
+	build     func([]*attempt) error
+	checkSome func(v *store.Version, from []byte, pages int) (next []byte, err error)
 
 	copies []*Copy // by shard number
 
@@ -136,6 +140,7 @@ type Manager struct {
 	pins               []uint64
 
 	queue    queue
+	checks   checkWork
 	missed   missedWork
 	pinWork  pinWork
 	window   windowWork
@@ -148,6 +153,9 @@ func New(config Config) *Manager {
 	m := &Manager{
 		config: config, env: config.Env, host: config.Host, store: config.Index, counts: config.Counts,
 		builder: config.Builder, build: config.Builder.build,
+	}
+	m.checkSome = func(v *store.Version, from []byte, pages int) ([]byte, error) {
+		return m.builder.Store.CheckSome(v, from, pages)
 	}
 	m.connectScrubbers()
 	return m

@@ -21,7 +21,8 @@ const self wire.Peer = 1
 
 // A fake is a node with one copy, of shard 0. A call of any method that it lacks panics.
 type fake struct {
-	vital, computing, late bool
+	vital, late bool
+	proven      []uint32 // the shards that another member serves
 	Host
 	Index
 	*Manager
@@ -37,6 +38,7 @@ type fake struct {
 	steps       []uint64 // the batches that the store has
 	open, ended bool     // readers are let in; the process has failed
 	running     []Job
+	pieces      []Job // of checks
 }
 
 type replicaHost struct{ replica.Host }
@@ -59,7 +61,8 @@ func (f *fake) Fail(error)         { f.ended = true }
 func (f *fake) Vital(*Copy) bool                             { return f.vital }
 func (f *fake) Sources(*Copy) []Source                       { return nil }
 func (f *fake) Delivering(*Copy, time.Duration, uint64) bool { return f.delivering }
-func (f *fake) Computing() bool                              { return f.computing }
+func (f *fake) ProvenElsewhere(c *Copy) bool                 { return slices.Contains(f.proven, c.Shard()) }
+func (f *fake) Opened(*Copy)                                 { f.open = true }
 func (f *fake) Late() bool                                   { return f.late }
 func (f *fake) MayRepair(*Copy) bool                         { return !f.full }
 func (f *fake) Reserve(*Copy) Reservation                    { return unlimited{} }
@@ -117,45 +120,61 @@ func (f *fake) finish(err error, edit func(*attempt)) {
 	f.running = job.Done()
 }
 
+// finishPiece ends the running piece of a check.
+func (f *fake) finishPiece(next []byte, err error) {
+	if len(f.pieces) != 1 {
+		f.t.Fatalf("%d pieces are running, want one", len(f.pieces))
+	}
+	f.checkSome = func(*store.Version, []byte, int) ([]byte, error) { return next, err }
+	f.pieces[0].Work()
+	f.pieces = f.pieces[0].Done()
+}
+
 var errNoPeer = errors.New("no peer has it")
 
 var events = map[string]func(*fake){
-	"found":      func(f *fake) { f.steps = []uint64{5}; f.copy.FoundStored(5) },
-	"seal4":      func(f *fake) { f.seal(4) },
-	"seal5":      func(f *fake) { f.seal(5) },
-	"seal6":      func(f *fake) { f.seal(6) },
-	"replaced":   func(f *fake) { f.state.Members, f.state.Leaving = []wire.Peer{2, 3, 4}, []wire.Peer{self} },
-	"unlisted":   func(f *fake) { f.epoch++; f.Sealed(f.epoch, 0, nil); f.copy.Unlist() },
-	"hearsay":    func(f *fake) { f.hearsay = true },
-	"full":       func(f *fake) { f.full = true },
-	"delivering": func(f *fake) { f.delivering = true },
-	"1s":         func(f *fake) { f.now += time.Second },
-	"20s":        func(f *fake) { f.now += 20 * time.Second },
-	"ok":         func(f *fake) { f.finish(nil, nil) },
-	"fails":      func(f *fake) { f.finish(errNoPeer, nil) },
-	"early":      func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.early = true }) },
-	"pin-only":   func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.partly = true }) },
-	"corrupt":    func(f *fake) { f.finish(store.ErrDamaged, nil) },
-	"no-files":   func(f *fake) { f.finish(syscall.EMFILE, nil) },
-	"newer":      func(f *fake) { f.finish(codec.ErrVersion, nil) },
-	"too-large":  func(f *fake) { f.finish(ErrOversized, nil) },
-	"bad-read":   func(f *fake) { f.FoundDamaged(0, store.ErrDamaged) },
-	"commit":     func(f *fake) { f.copy.Commits++ },
-	"committed":  func(f *fake) { f.copy.Commits-- },
-	"erase":      func(f *fake) { f.steps = nil; f.Erase(f.copy) },
+	"found":             func(f *fake) { f.steps = []uint64{5}; f.copy.FoundStored(5) },
+	"seal4":             func(f *fake) { f.seal(4) },
+	"seal5":             func(f *fake) { f.seal(5) },
+	"seal6":             func(f *fake) { f.seal(6) },
+	"replaced":          func(f *fake) { f.state.Members, f.state.Leaving = []wire.Peer{2, 3, 4}, []wire.Peer{self} },
+	"unlisted":          func(f *fake) { f.epoch++; f.Sealed(f.epoch, 0, nil); f.copy.Unlist() },
+	"hearsay":           func(f *fake) { f.hearsay = true },
+	"full":              func(f *fake) { f.full = true },
+	"delivering":        func(f *fake) { f.delivering = true },
+	"1s":                func(f *fake) { f.now += time.Second },
+	"20s":               func(f *fake) { f.now += 20 * time.Second },
+	"ok":                func(f *fake) { f.finish(nil, nil) },
+	"fails":             func(f *fake) { f.finish(errNoPeer, nil) },
+	"piece":             func(f *fake) { f.finishPiece([]byte("next"), nil) },
+	"checked":           func(f *fake) { f.finishPiece(nil, nil) },
+	"bad-page":          func(f *fake) { f.finishPiece(nil, store.ErrDamaged) },
+	"no-files-to-check": func(f *fake) { f.finishPiece(nil, syscall.EMFILE) },
+	"aside":             func(f *fake) { f.SetUnread(true, true) },
+	"early":             func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.early = true }) },
+	"pin-only":          func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.partly = true }) },
+	"corrupt":           func(f *fake) { f.finish(store.ErrDamaged, nil) },
+	"no-files":          func(f *fake) { f.finish(syscall.EMFILE, nil) },
+	"newer":             func(f *fake) { f.finish(codec.ErrVersion, nil) },
+	"too-large":         func(f *fake) { f.finish(ErrOversized, nil) },
+	"bad-read":          func(f *fake) { f.FoundDamaged(0, store.ErrDamaged) },
+	"commit":            func(f *fake) { f.copy.Commits++ },
+	"committed":         func(f *fake) { f.copy.Commits-- },
+	"erase":             func(f *fake) { f.steps = nil; f.Erase(f.copy) },
 }
 
 // play follows each event of a story with what a node's pass and review do.
 func (f *fake) play(story string) {
 	for name := range strings.FieldsSeq(story) {
 		events[name](f)
-		f.open = f.Advance(f.copy) || f.open
+		f.Advance(f.copy)
 		f.Review(f.copy)
+		f.pieces = append(f.pieces, f.startChecks()...)
 		f.running = append(f.running, f.Start()...)
 	}
 }
 
-const serving = "found ok seal5 ok "
+const serving = "found ok seal5 checked "
 
 func TestTransitions(t *testing.T) {
 	for _, test := range []struct {
@@ -164,16 +183,19 @@ func TestTransitions(t *testing.T) {
 		chore       chore
 	}{
 		{"a stored copy is loaded before any notice", "found", Stored, loading},
-		{"its check waits for a notice", "found ok", Unchecked, idle},
-		{"it is checked before it serves", "found ok seal5", Unchecked, checking},
-		{"and then serves", serving, Serving, idle},
+		{"it attests only after a notice", "found ok checked", Replaying, idle},
+		{"but needs no check for that", "found ok seal5", Current, idle},
+		{"unless it is suspect", "aside found ok seal5", Replaying, checking},
+		{"and then serves", "aside found ok seal5 ok", Current, idle},
 		{"a load outlasts a shortage", "found no-files 1s", Stored, loading},
-		{"so does a check", "found ok seal5 no-files 1s", Unchecked, checking},
+		{"so does a check", "found ok seal5 no-files-to-check 1s checked", Current, idle},
+		{"and that of a suspect", "aside found ok seal5 no-files 1s", Replaying, checking},
 		{"a failed load is repaired", "found corrupt seal5 1s", Unusable, repairing},
-		{"so is a failed check", "found ok seal5 corrupt", Unusable, repairing},
-		{"a repair takes the place of the check", "found ok seal6 1s ok", Serving, idle},
+		{"so is a failed check", "found ok seal5 bad-page", Unusable, repairing},
+		{"and that of a suspect", "aside found ok seal5 corrupt", Unusable, repairing},
+		{"a copy that is behind is repaired", "found ok seal6 1s ok", Current, idle},
 		{"a new copy is repaired", "seal5", Absent, repairing},
-		{"and then serves", "seal5 ok", Serving, idle},
+		{"and then serves", "seal5 ok", Current, idle},
 		{"unless the shard has moved on", "seal5 seal6 ok", Replaying, idle},
 		{"a full node repairs nothing", "full seal5", Absent, idle},
 		{"a failed repair rests", "seal5 fails", Absent, idle},
@@ -181,23 +203,23 @@ func TestTransitions(t *testing.T) {
 		{"a pin alone is something stored", "seal5 pin-only", Unusable, idle},
 		{"an oversized one rests for long", "seal5 too-large 1s", Absent, idle},
 		{"and is then tried again", "seal5 too-large 20s", Absent, repairing},
-		{"missing batches get some time", serving + "seal6", Serving, idle},
-		{"and more while they are coming", serving + "delivering seal6 20s", Serving, idle},
+		{"missing batches get some time", serving + "seal6", Current, idle},
+		{"and more while they are coming", serving + "delivering seal6 20s", Current, idle},
 		{"a copy serves while it is repaired", serving + "seal6 1s", Behind, repairing},
-		{"and afterwards", serving + "seal6 1s ok", Serving, idle},
-		{"repair never goes back", "found ok seal4 20s", Unchecked, idle},
-		{"hearsay leads to repairs too", "hearsay found ok seal6 1s ok", Serving, idle},
-		{"a copy that is ahead of it is checked, and serves", "hearsay found ok seal4 ok", Serving, idle},
+		{"and afterwards", serving + "seal6 1s ok", Current, idle},
+		{"repair never goes back", "found ok seal4 20s", Replaying, idle},
+		{"hearsay leads to repairs too", "hearsay found ok seal6 1s ok", Current, idle},
+		{"a copy that is ahead of it is checked, and serves", "hearsay found ok seal4 checked", Current, idle},
 		{"and is not repaired, even if it is damaged", "hearsay found corrupt seal4 20s", Unusable, idle},
 		{"damage waits for the jobs", serving + "commit bad-read", Damaged, idle},
 		{"and is then repaired", serving + "commit bad-read committed", Unusable, repairing},
 		{"damage outlasts a repair under way", serving + "seal6 1s bad-read ok", Unusable, repairing},
-		{"a reader cannot damage what it cannot read", "found ok bad-read", Unchecked, idle},
+		{"a reader cannot damage what it cannot read", "found ok bad-read", Replaying, idle},
 		{"without a peer it goes back to its store", serving + "bad-read fails 20s fails 1s", Stored, loading},
 		{"but only if that leads to the cut", serving + "seal6 1s fails 20s fails", Behind, idle},
-		{"a former holder serves what it has", "found ok replaced seal6 ok", Serving, idle},
+		{"a former holder serves what it has", "found ok replaced seal6 checked", Current, idle},
 		{"and is never repaired", "found corrupt replaced seal6 20s", Unusable, idle},
-		{"an unlisted copy is left as it is", "found ok unlisted 20s", Unchecked, idle},
+		{"an unlisted copy is left as it is", "found ok unlisted 20s", Replaying, idle},
 		{"an erased one is copied anew", serving + "seal6 erase", Absent, repairing},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -211,6 +233,36 @@ func TestTransitions(t *testing.T) {
 	}
 }
 
+func TestACopyServesOnlyOnceEveryPageIsHashed(t *testing.T) {
+	for story, want := range map[string]bool{
+		"found ok seal5":                                false,
+		"found ok seal5 piece":                          false,
+		"found ok seal5 piece checked":                  true,
+		"found ok checked seal5":                        true,
+		"found ok seal6 piece 1s ok":                    false, // Catching up hashes only what has changed.
+		"found ok seal6 piece 1s ok checked":            true,
+		"found ok seal5 bad-page ok":                    true, // Any other repair hashes all.
+		"found ok seal5 bad-read checked":               false,
+		"found ok seal5 bad-read fails 20s fails 1s ok": false,
+		"found ok seal5 erase checked":                  false,
+	} {
+		f := newFake(t)
+		if f.play(story); f.open != want || f.copy.Serves() != want || f.copy.Whole() != want {
+			t.Errorf("%s: open=%v and serves=%v, want %v", story, f.open, f.copy.Serves(), want)
+		}
+	}
+}
+
+func TestARepairAfterDamageSkipsNoPage(t *testing.T) {
+	f := newFake(t)
+	f.play(serving + "seal6 1s bad-read ok")
+	f.finish(nil, func(a *attempt) {
+		if a.sound {
+			t.Error("the repair trusts what is stored")
+		}
+	})
+}
+
 func TestACopyOfALaterReleaseEndsTheProcess(t *testing.T) {
 	f := newFake(t)
 	if f.play("found newer"); !f.ended {
@@ -219,12 +271,12 @@ func TestACopyOfALaterReleaseEndsTheProcess(t *testing.T) {
 }
 
 func TestAHalfIsUncheckedIfItsParentIs(t *testing.T) {
-	for story, want := range map[string]State{"found ok": Unchecked, serving: Replaying} {
+	for story, want := range map[string]trust{"aside found ok": suspect, "found ok": unchecked, serving: checked} {
 		f := newFake(t)
 		f.play(story)
 		half, split := f.Add(replica.New(replicaHost{}, self, 1, 1)), &replica.Retirement{Child: &replica.Batch{}}
-		if !f.Adopt(half, f.copy, split) || half.state != want {
-			t.Errorf("%s: got %v, want %v", story, half.state, want)
+		if !f.Adopt(half, f.copy, split) || half.trust != want {
+			t.Errorf("%s: got %v, want %v", story, half.trust, want)
 		}
 		if f.Adopt(half, f.copy, split) {
 			t.Errorf("%s: a half that has a base took another", story)

@@ -67,7 +67,7 @@ func (m *Manager) connectScrubbers() {
 // newestVersions lists for the scrub the bases of the shards.
 func (m *Manager) newestVersions() (list []scrubbed) {
 	for _, c := range m.copies {
-		if c.Ready() {
+		if c.Whole() {
 			list = append(list, scrubbed{shard: c.Shard(), version: c.Base().Version, sizeBytes: c.Base().Version.Bytes()})
 		}
 	}

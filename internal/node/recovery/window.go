@@ -39,7 +39,7 @@ type windowWork struct {
 }
 
 func (m *Manager) fillsWindow(c *Copy) bool {
-	return c != nil && c.listed && c.Member() && c.Ready() && c.chore < repairing
+	return c != nil && c.listed && c.Member() && c.Whole() && c.chore < repairing
 }
 
 // reviewPast follows each notice.

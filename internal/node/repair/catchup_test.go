@@ -13,7 +13,7 @@ import (
 
 // catchUp repairs a replica that has passed its check since the start, or has not.
 func (n node) catchUp(sealed *store.Version, checked bool, call Call) (*store.Version, error) {
-	t := Target{Checked: checked, Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq()}
+	t := Target{Sound: checked, Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq()}
 	t.Lo, t.Hi = sealed.Range()
 	return Run(n.Store, t, func(commitment.Vector) error { return nil }, call)
 }

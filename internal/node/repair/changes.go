@@ -31,7 +31,7 @@ func NoChanges() wire.Message { return &wire.RepairChanges{Data: new(pageWriter)
 
 // catchUp applies the changes after the batch since, and returns the pages that still differ.
 func (r *run) catchUp(since uint64, pages int) (differing []uint32, err error) {
-	if r.target.Checked {
+	if r.target.Sound {
 		r.rebuild.SkipUnchanged()
 	}
 	first, err := r.firstDiffering(pages)

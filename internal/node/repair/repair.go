@@ -41,8 +41,8 @@ type Target struct {
 	Meta   []byte // to store with it, as in store.VersionEdit
 	// Past says that the shard is at a later cut, and stays there. Such a target has no Note and no Supply.
 	Past bool
-	// Checked says that the stored shard has passed its check since the start (R10), and is not known to be damaged.
-	Checked bool
+	// Sound says that the stored shard is not suspected of damage. Only the pages that have changed may then be read.
+	Sound bool
 	// Note, unless nil, is asked for the version edit's note once the pages have come.
 	Note func() []byte
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a

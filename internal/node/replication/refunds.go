@@ -44,7 +44,7 @@ type owedRefunds struct {
 
 // GiveRefunds follows the computing of another node's batches.
 func (ls *Links) GiveRefunds(s *shards.Shard, batches []*replica.Batch) {
-	if p := ls.peers.Get(s.State().Primary); p != nil && s.Member() && s.Serves() && !ls.peers.Silent(p) {
+	if p := ls.peers.Get(s.State().Primary); p != nil && s.Member() && s.Active() && !ls.peers.Silent(p) {
 		for _, batch := range batches {
 			linkTo(p).refunds.list = append(linkTo(p).refunds.list, wire.Refund{Shard: s.Shard(), Seq: batch.Seq})
 			linkTo(p).refunds.bytes += len(batch.Raw)

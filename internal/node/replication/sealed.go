@@ -66,7 +66,7 @@ func (ls *Links) ReviewSealed(s *shards.Shard) {
 		p := ls.peers.Get(id)
 		return p != nil && p.Pulse.Boot != 0 && (p.Broken() || p.Unheard(now) > p.Pulse.Next+quietAfter)
 	}
-	if s.Serves() && !slices.ContainsFunc(state.Members, quiet) {
+	if s.Active() && !slices.ContainsFunc(state.Members, quiet) {
 		return
 	}
 	// The wait before a repair starts again, but only once for each gap, or it might never end.

@@ -26,7 +26,7 @@ func (u *Upkeep) expendable(s *shards.Shard, oldestEpoch uint64) (sizeBytes int6
 	}
 	holders := 0
 	for _, id := range s.State().Members {
-		if !u.peers.Able(id, s.Shard()) {
+		if !u.peers.Proves(id, s.Shard()) {
 			continue
 		}
 		if theirs, holds := peers.BytesOf(u.peers.Get(id).Pulse.Holds, s.Shard()); holds {

@@ -20,7 +20,8 @@ const quorumLostEpochs = 2
 func (r *round) assess(s *shard, copies int) {
 	holding, answering := 0, 0
 	for _, p := range s.Members {
-		if r.holds(s, p) {
+		// One that only has its check to finish is no copy yet, but keeps the quorum.
+		if r.holds(s, p) || r.health.Answers(r.state, p) && r.health.Lag(p, s.Shard.Shard).Attests {
 			holding++
 			answering++
 		} else if r.health.Answers(r.state, p) {

@@ -74,17 +74,19 @@ func (b *ShardCache) EndCheck(v *Version, records, headBytes int64) {
 	b.aheadFrom.Store(0) // It may have become favoured meanwhile.
 	b.pageCount.Store(int64(v.SlotsUsed()))
 	b.records.Store(records)
-	b.entryBytes.Store(headBytes / max(records, 1))
+	if headBytes > 0 {
+		b.entryBytes.Store(headBytes / records)
+	}
 }
 
 // KeepChecked follows a MatchesAfresh that has accepted e. It caches the page if the shard's rank
-// earns it the room, and otherwise only what spares the next reader its tree.
+// earns it the room, and otherwise only what spares the next reader its tree. Later batches may have been applied meanwhile.
 func (b *ShardCache) KeepChecked(h *gather.Hasher, v *Version, i int, e entries) {
 	slot := v.Dir().Slot(i)
 	digest := v.Values().Get(slot)
-	if b.sizes.Note(slot, len(e)); b.ranked() != stray && !b.cache.hurried.Load() && b.cache.hasRoomAt(b.ranked(), len(e)) {
+	if b.sizes.Note(slot, len(e)); b.ranked() != stray && b.cache.hasRoomAt(b.ranked(), len(e)) {
 		h.GiveAllLeaves(e)
-		b.put(slot, newCachedPage(digest, e, v.Seq()))
+		b.offer(slot, newCachedPage(digest, e, v.Seq()))
 		return
 	}
 	var sum uint64
@@ -93,7 +95,7 @@ func (b *ShardCache) KeepChecked(h *gather.Hasher, v *Version, i int, e entries)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if old := b.at(slot); old != nil && old.digest != digest {
+	if old := b.at(slot); old != nil && old.digest != digest && old.asOf <= v.Seq() {
 		b.set(slot, &cachedPage{})
 	}
 	b.remember(slot, &digest, sum)

@@ -106,10 +106,6 @@ func (s *Memory) SpareEditBytes() int64 { return s.cache.FullBytes / 2 }
 // OutsideBytes returns the memory that the store holds outside Go's heap.
 func (s *Memory) OutsideBytes() int64 { return s.cache.arena.HeldBytes() }
 
-// Hurry says whether writes are waiting for checks. Those then cache nothing, and nothing is read ahead.
-// On a virtual machine, the first touch of that memory can cost twice as much as the check.
-func (s *Memory) Hurry(waiting bool) { s.cache.hurried.Store(waiting) }
-
 // Empty returns a shard's first version: one empty page, in slot 0.
 func (s *Memory) Empty(shard uint32, lo, hi []byte) *Version {
 	digest := page.Digest(s.params, shard, 0, &page.Page{Lo: lo, Hi: hi})

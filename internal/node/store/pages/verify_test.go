@@ -18,21 +18,3 @@ func TestAShardIsNotReadAheadOfItsCheck(t *testing.T) {
 		t.Errorf("the check cached %d of %d pages", b.Len(), v.SlotsUsed())
 	}
 }
-
-func TestAHurriedCheckLeavesTheCachingForLater(t *testing.T) {
-	d := newDenseStore(t)
-	s := openStore(t, d.fs, d.options)
-	s.Lead(func(shard uint32) bool { return shard == 5 })
-	s.Squeeze(-1<<30, 0)
-	s.Hurry(true)
-	v, _, err := s.Load(5)
-	check(t, err)
-	b := s.Cache(5)
-	if tidy(t, s); b.Len() > 0 {
-		t.Errorf("%d pages were cached in a hurry", b.Len())
-	}
-	s.Hurry(false)
-	if tidy(t, s); b.Len() != v.SlotsUsed() {
-		t.Errorf("afterwards it has %d of its %d pages", b.Len(), v.SlotsUsed())
-	}
-}

@@ -44,9 +44,10 @@ func (r *Rebuild) Behind() (seq uint64, ok bool) {
 	return head.seq, stored && head.seq < r.to.Seq() && !r.badValue
 }
 
-// SkipUnchanged is for a shard that has been checked since the start (R10), and not found damaged. PutChanges then
-// reads only the pages that the missed batches changed, unless a commit or a repair that was cut short has left rows.
+// SkipUnchanged is for a shard that has not been found damaged. PutChanges then reads only the pages that the missed batches
+// changed, unless a commit or a repair that was cut short has left rows. So the repair does not stand for a check (R10).
 func (r *Rebuild) SkipUnchanged() {
+	r.skipping = true
 	from := r.disk.inMemory(r.to.Shard(), r.headSeq)
 	if from == nil || r.disk.historyOf(from.Shard()).set.NewestSeq() > r.headSeq {
 		return

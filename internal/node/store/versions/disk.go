@@ -47,7 +47,7 @@ type Cache interface {
 	Age(horizon, newestSeq uint64)
 	// Dropped is told that the shard has left the store.
 	Dropped()
-	// BeginCheck and EndCheck enclose a Load.
+	// BeginCheck comes before a Load. EndCheck follows that, or the last CheckSome.
 	BeginCheck()
 	EndCheck(v *Version, records, headBytes int64)
 	// KeepChecked is lent page i of v, which h has just hashed afresh.

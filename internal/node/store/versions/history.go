@@ -43,8 +43,10 @@ type history struct {
 	mergeSeq uint64
 	// unstored are the later edits that a Commit has failed to store, oldest first.
 	unstored []VersionEdit
-	// unchecked says that Open found it, and no Load or repair has read its pages since.
+	// unchecked says that Open found it, and no check or repair has read all its pages since.
 	unchecked bool
+	// hashed has meanwhile, by slot, a word of the digest of each page that its last repair hashed. It is never changed in place.
+	hashed []uint64
 	// mayLack says that Open found it, and none has succeeded since. A lost row is then told from a deleted one only by its deletion.
 	mayLack bool
 	// badValue says that a value has failed its hash since the last repair, or may have been given up.

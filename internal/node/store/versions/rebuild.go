@@ -30,6 +30,7 @@ type Rebuild struct {
 	// replaced counts what it had in the others.
 	from     *Version
 	replaced state.Totals
+	skipping bool // SkipUnchanged has been called, even if in vain
 	// rotten has the pages whose keys and hashes are right, but not all their values. Those of a page
 	// that is behind are checked only if one is known to be bad, since that costs a wait for each page,
 	// or if it has rows from after headSeq, which a crash may have torn.
@@ -347,7 +348,13 @@ func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error
 	if err := s.writeEdits([]*plan{&p}); err != nil {
 		return nil, v.Errorf("%w", err)
 	}
-	s.withHistory(v.Shard(), func(h *history) { h.unchecked, h.mayLack, h.badValue = false, false, h.badValue && !r.badValue })
+	s.withHistory(v.Shard(), func(h *history) {
+		if h.badValue = h.badValue && !r.badValue; r.skipping && h.unchecked {
+			r.noteHashed(h)
+		} else {
+			h.unchecked, h.mayLack, h.hashed = false, false, nil
+		}
+	})
 	p.history.set.Repaired()
 	return v, nil
 }

@@ -9,8 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
-// This file reads whole versions from the disk: for a peer, for the scrub, and after a start. The last recomputes
-// pages from their stored keys and value hashes (R10), which is most of what a start costs a large node (journal/restart-cost.md).
+// This file reads whole versions from the disk: for a peer, and for the scrub.
 
 // Dump lends record the keys and values of a version's pages [from, to), and
 // calls endPage after each page, until that returns false. It is far cheaper than
@@ -57,29 +56,4 @@ func (s *Disk) checkHead(shard uint32) error {
 		}
 	}
 	return nil
-}
-
-// verify reads, checks and counts all the pages of v, and caches those that there is room for.
-func (s *Disk) verify(v *Version) (found state.Totals, err error) {
-	b, h, g := s.cache(v.Shard()), gather.NewHasher(), s.source.Gather(v)
-	defer h.Release()
-	defer g.Release()
-	b.BeginCheck()
-	var headBytes int64
-	var failure error
-	err = g.EachAs(g.Stretches, v.Dir().Len(), func(i int) int { return i }, rows.Heads, func(i int, items []rows.Item) bool {
-		h.Spare = g.Page(h.Spare[:0], h, i, items)
-		t, ok := h.MatchesAfresh(&s.params, v, i, h.Spare)
-		if !ok {
-			failure = gather.BadPage(v, i)
-			return false
-		}
-		b.KeepChecked(h, v, i, h.Spare)
-		found.Add(t.Records, t.Bytes)
-		headBytes += int64(len(h.Spare))
-		return true
-	})
-	s.withHistory(v.Shard(), func(h *history) { h.unchecked = false })
-	b.EndCheck(v, found.Records, headBytes)
-	return found, g.Explain(errors.Join(err, failure))
 }
