@@ -97,8 +97,7 @@ func (n *Node) Serve(state wire.ShardState) *shards.Shard {
 	s.List()
 	s.SetState(&state, n.Session.Epoch())
 	base := &replica.Batch{Computed: replica.Computed{Version: n.Store.Empty(state.Shard, state.Lo, state.Hi)}}
-	n.Recovery.Adopt(s.Copy, s.Copy, &replica.Retirement{Child: base, ChildIDs: replica.NoIDs(0)})
-	s.Commits = 0
+	n.Recovery.Rebuilt(s.Copy, base, replica.NoIDs(0))
 	n.Recovery.Advance(s.Copy)
 	n.Shards.Reorder()
 	n.Peers.Meet()
@@ -169,5 +168,6 @@ func (h replicaHost) ReadmitPart(p *replica.Part) {
 type recoveryHost struct{ recovery.Host }
 
 func (recoveryHost) Based(*recovery.Copy, bool) {}
+func (recoveryHost) Opened(*recovery.Copy)      {}
 func (recoveryHost) Touch(*recovery.Copy)       {}
 func (recoveryHost) Withdrawn(*recovery.Copy)   {}

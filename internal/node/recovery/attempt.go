@@ -158,10 +158,11 @@ func (m *Manager) finishRepair(a *attempt, err error) {
 		if c.fallback = (fallback{}); a.state.Cut.Seq > 0 {
 			m.counts.Repairs++
 		}
-		if !a.sound {
-			m.setTrust(c, checked)
+		if a.sound {
+			m.setBase(c, a.base, a.ids)
+		} else {
+			m.Rebuilt(c, a.base, a.ids)
 		}
-		m.setBase(c, a.base, a.ids)
 		return
 	}
 	if m.retry(c, err); !errors.Is(err, ErrOversized) {

@@ -248,6 +248,12 @@ func (c *Copy) dropBase() {
 	}
 }
 
+// Rebuilt gives c a base of which every page has just been hashed.
+func (m *Manager) Rebuilt(c *Copy, base *replica.Batch, ids replica.IDs) {
+	m.setTrust(c, checked)
+	m.setBase(c, base, ids)
+}
+
 func (m *Manager) setBase(c *Copy, base *replica.Batch, ids replica.IDs) {
 	// Terms left from a damaged state are not built upon.
 	fresh := !c.Active()

@@ -8,6 +8,9 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
+// sentIn is the last generation in which Warm has sent the terms of a shard.
+var sentIn = shards.NewLocal[uint64]()
+
 // Warm makes the opening terms of idle shards that have none, as after a start or a failover, while
 // no batch waits for a core. Otherwise the first writes and reads would all pay for that at once.
 func (u *Supply) Warm() {
@@ -20,6 +23,10 @@ func (u *Supply) Warm() {
 	for _, s := range u.shards.All() {
 		if !s.Listed() || !s.Ready() || !u.Keeps(s) || s.Head().Seq != s.Base().Seq {
 			continue
+		}
+		if generation := s.State().Generation; s.Leads() && *sentIn(s) != generation { // It may have made them before its grant.
+			*sentIn(s) = generation
+			u.Send(s, s.Base().Seq)
 		}
 		forReads := !s.Leads() && !s.Preferred()
 		if v := s.Base().Version; v.SlotsUsed() > 1 && s.Prover.WorthWarming(forReads) {

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"iter"
+	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +32,9 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	}
 	w := b.world
 	wait := w.UpTo(b.JobTime)
+	if b.CheckTime > 0 && strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "checkPiece") {
+		wait += b.CheckTime
+	}
 	switch class {
 	case machine.Bulk:
 		wait += b.BulkTime + b.YieldTime

@@ -47,6 +47,8 @@ type Process struct {
 	YieldTime time.Duration
 	// PatientTime is how much longer each Patient job takes.
 	PatientTime time.Duration
+	// CheckTime is how much longer each piece of the check after a start takes.
+	CheckTime time.Duration
 	// JobTime bounds how long a job waits for a core, and again for the loop.
 	JobTime time.Duration
 	// ParallelTime is how long work takes that a job spreads over the cores.

@@ -78,6 +78,7 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 	for _, p := range c.all() {
 		p.CoreCount = 1 + c.Rand.IntN(3)
 		p.JobTime = pick(c, []time.Duration{time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond})
+		p.CheckTime = time.Duration((seed+uint64(p.ID))%3) * c.interval // So quorums have replicas with undiscovered damage.
 	}
 	c.onSend = func(_, _ wire.Peer, m wire.Message) {
 		if c.writeGap > 0 && seed%2 == 0 && c.Chance(1) {

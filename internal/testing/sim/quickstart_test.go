@@ -1,0 +1,94 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/testing/sim"
+)
+
+// In these scenarios the check after a start takes many epochs.
+
+const checkEpochs = 30
+
+func (c *cluster) restartSlowToCheck(p *process) {
+	p.stop()
+	p.CheckTime = checkEpochs * c.interval
+	p.resume()
+}
+
+func TestAStartTakesWritesAtOnceAndProvesOnlyAfterItsCheck(t *testing.T) {
+	l := oneShard
+	l.nodes = 5
+	c := scenario(t, l)
+	began, members := c.Now(), c.nodes[:3]
+	for _, p := range members {
+		c.restartSlowToCheck(p)
+	}
+	w := c.put(keyName(1))[0]
+	for c.Now() < began+(checkEpochs-4)*c.interval {
+		c.put(keyName(2))
+		for _, p := range members {
+			if c.ask(p, c.keyAt(w.answer.Epoch, w.Key)) == nil || p.node().Status().Ready() {
+				t.Fatalf("%v proves or is ready before its check", p.ID)
+			}
+		}
+		if status := c.health(); status.Shards[0].Healthy > 0 || len(c.shard().Learners) > 0 {
+			t.Fatalf("the sealers count unchecked copies, or replace them: %+v\n%s", status, c.describe())
+		}
+	}
+	if got := c.epoch() - w.answer.Epoch; got < checkEpochs*2/3 {
+		t.Errorf("the first write was sealed only %d epochs before the checks ended", got)
+	}
+	for _, p := range members {
+		c.proves(p, w)
+	}
+	c.finish()
+}
+
+// The third member misses writes that are sealed on the word of the damaged one, and then the primary loses its disk.
+func TestAQuorumWithUndiscoveredDamageLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, b := range blemishes {
+		for _, beside := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/writes beside the damage %v", b.name, beside), func(t *testing.T) {
+				t.Parallel()
+				r := tabled(t, 1)
+				primary, damaged, away := r.nodes[0], r.nodes[1], r.nodes[2]
+				away.stop()
+				damaged.stop()
+				r.mar(damaged, b, scarred(0))
+				r.restartSlowToCheck(damaged)
+				writes := r.put(keyName(1), keyName(keyCount/2))
+				if b.ofRow && (len(damaged.ready()) > 0 || damaged.node().Status().Damaged > 0) {
+					t.Fatal("the damage was found before the writes")
+				}
+				if beside {
+					writes = append(writes, r.put(append(keyName(scarred(0)), '+'))...)
+					if b.ofRow && damaged.node().Status().Damaged == 0 {
+						t.Error("a replica attested a change to a page that it lacks")
+					}
+				}
+				r.replaceDisk(primary, sim.NewFiles())
+				away.resume()
+				r.finish()
+				r.serves(primary, r.keyAt(r.epoch(), keyName(scarred(0))))
+				for _, w := range writes {
+					r.serves(primary, r.keyAt(r.epoch(), w.Key))
+				}
+			})
+		}
+	}
+}
+
+func TestAnUncheckedBackupTriesEachBatchOnItsOwnPages(t *testing.T) {
+	c := coldScenario(t, oneShard)
+	c.restartSlowToCheck(c.nodes[1])
+	for i := range 8 {
+		c.put(keys(12*i, 12*i+12)...)
+	}
+	if n := c.nodes[1].node(); n.Status().MultiproofBatches+n.Status().StateDiffBatches > 0 || n.StoreStats().PageReads == 0 {
+		t.Errorf("it read %d pages, with %+v", n.StoreStats().PageReads, n.Status().Counts)
+	}
+	c.finish()
+}
