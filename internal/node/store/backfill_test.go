@@ -115,6 +115,41 @@ func TestABackfillDoesNotShowInLaterVersions(t *testing.T) {
 	}
 }
 
+// The store skips batch 2. The key's row is in an overflow file that ends with batch 4's deletion, which has gone as garbage.
+func TestABackfillDoesNotRevivePastAnOverflowFile(t *testing.T) {
+	fs, options, large := vfs.NewMem(), smallFiles(), bytes.Repeat([]byte("large"), 2000)
+	peer, s := openStore(t, vfs.NewMem(), options), openStore(t, fs, options)
+	own, versions := s.Empty(0, nil, nil), []*store.Version{peer.Empty(0, nil, nil)}
+	write := func(writes []wire.Write) {
+		own, versions = seal(t, s, own, writes), append(versions, seal(t, peer, versions[len(versions)-1], writes))
+	}
+	compaction := func(pins ...uint64) {
+		for range 4 {
+			write(puts(0, 1, large[len(versions):]))
+		}
+		s.Pin(0, pins)
+		s.Prune(0, own.Seq(), nil)
+		tidy(t, s)
+	}
+	write(puts(0, 1, large))
+	versions = append(versions, seal(t, peer, versions[1], puts(0, 1, []byte("changed"))))
+	versions = append(versions, seal(t, peer, versions[2], puts(0, 1, large)))
+	repairTo(t, s, peer, versions[3])
+	own = s.Newest(0)
+	write([]wire.Write{{Key: numbered(0), Delete: true}})
+	write(puts(2, 3, []byte("b")))
+	compaction(3, 4)
+	compaction(3)
+	s = openStore(t, fs, options)
+	s.Pin(0, []uint64{3, 5})
+	check(t, copyVersion(s, s.Backfill, peer, versions[5]))
+	s.Pin(0, []uint64{2, 3, 5})
+	check(t, copyVersion(s, s.Backfill, peer, versions[2]))
+	for _, seq := range []uint64{2, 3, 5} {
+		check(t, s.Check(0, seq))
+	}
+}
+
 // Three pins need one large value, which the first of them wrote.
 func TestEveryPinIsMendedBesideADamagedOverflow(t *testing.T) {
 	for name, at := range map[string]int{"in its row": 0, "in its value": 4096} {

@@ -84,6 +84,19 @@ func (r *Reader) wantOverflows(s *Set, w *want) (sizeBytes int64) {
 	return sizeBytes
 }
 
+// OverflowedBefore returns, in order, the keys that have an overflow file for versions before seq only.
+func (s *Set) OverflowedBefore(seq uint64) (keys [][]byte) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, t := range s.overflows {
+		if t.maxSeq <= seq {
+			keys = append(keys, t.overflowKey())
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
 // hasOverflow reports whether a key had an overflow file when the compaction began.
 func (f *compaction) hasOverflow(key []byte) bool {
 	return slices.ContainsFunc(f.oldOverflows, func(t *table) bool { return bytes.Equal(t.overflowKey(), key) })

@@ -161,9 +161,37 @@ func addShields(run *rows.Run, g *gather.Gatherer, i int, changes []rows.Change)
 	return errors.Join(err, failure)
 }
 
+// endOverflows stores a deletion for each key that the version lacks only because its overflow file ends earlier. The row at which
+// that ends may have gone as garbage. A later Backfill of an earlier version takes a row that it sees to be ended by another.
+func (r *Rebuild) endOverflows() error {
+	g := r.disk.source.Gather(r.to)
+	defer g.Release()
+	var deletions []rows.Change
+	lo, hi := r.to.Range()
+	for _, key := range r.past.set.OverflowedBefore(r.to.Seq()) {
+		if !page.Within(key, lo, hi) {
+			continue
+		}
+		g.Reset()
+		g.Want(g.Set, key, append(slices.Clone(key), 0), r.to.Seq(), rows.Heads)
+		if err := errors.Join(g.Run(), g.Failure()); err != nil {
+			return g.Explain(err)
+		} else if len(g.Rows(0)) == 0 && !g.Lost() {
+			deletions = append(deletions, rows.Change{Record: page.Record{Key: key}, Seq: r.to.Seq(), Deleted: true})
+		}
+	}
+	if len(deletions) == 0 {
+		return nil
+	}
+	return r.putPast(deletions)
+}
+
 // finishPast is Finish for a Backfill.
 func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 	s, h, v := r.disk, r.past, r.to
+	if err := r.endOverflows(); err != nil {
+		return nil, err
+	}
 	g := s.source.Gather(v)
 	var found state.Totals
 	err := g.Scrub(0, v.Dir().Len(), func(_ int, e entries) error {
