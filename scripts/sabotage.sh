@@ -69,7 +69,7 @@ sabotage "the recovery check" ': R10:' \
 	internal/node/replica/seal.go 'last.Data != r.state.Data' 'false'
 
 sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
-	internal/node/recovery/attempt.go 'c.state = Unchecked' 'c.state = Replaying'
+	internal/node/recovery/attempt.go 'm.setTrust(c, unchecked)' 'm.setTrust(c, checked)'
 
 sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
@@ -1063,7 +1063,7 @@ guard "strain: the preference for members as sources" internal/testing/sim TestA
 	internal/node/peers/holders.go 'case !s.Is(recovery.Absent) &&' 'case false &&'
 
 guard "strain: a learner's patience" internal/testing/sim TestALearnerGivesWay \
-	internal/node/peers/holders.go 'Starting && !s.Member()' 'Starting && false'
+	internal/node/peers/holders.go 's.Shard()) && !s.Member()' 's.Shard()) && false'
 
 guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
 	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''

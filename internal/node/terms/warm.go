@@ -8,8 +8,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// sentIn is the last generation in which Warm has sent the terms of a shard.
-var sentIn = shards.NewLocal[uint64]()
+// unsent says that Warm made a shard's terms before the node led it, as after a start.
+var unsent = shards.NewLocal[bool]()
 
 // Warm makes the opening terms of idle shards that have none, as after a start or a failover, while
 // no batch waits for a core. Otherwise the first writes and reads would all pay for that at once.
@@ -24,8 +24,8 @@ func (u *Supply) Warm() {
 		if !s.Listed() || !s.Ready() || !u.Keeps(s) || s.Head().Seq != s.Base().Seq {
 			continue
 		}
-		if generation := s.State().Generation; s.Leads() && *sentIn(s) != generation { // It may have made them before its grant.
-			*sentIn(s) = generation
+		if s.Leads() && *unsent(s) {
+			*unsent(s) = false
 			u.Send(s, s.Base().Seq)
 		}
 		forReads := !s.Leads() && !s.Preferred()
@@ -45,6 +45,7 @@ func (u *Supply) Warm() {
 		_, _ = commitment.Prepare(jobs) // The shard's next batch or read meets the error again.
 	}, func() {
 		for i, s := range shards {
+			*unsent(s) = !s.Leads()
 			u.Send(s, jobs[i].Seq)
 		}
 		u.warming = false
