@@ -66,9 +66,6 @@ func (p *pending) waitedBehind(decidedAt time.Duration) {
 
 // reckon brings p's patience up to date with its last attempt.
 func (p *pending) reckon(each time.Duration) {
-	if p.turns != nil {
-		p.waitedBehind(p.turns.progress(p.decided()))
-	}
 	var movedAt time.Duration
 	if p.last.outcome == Refused && p.mayHaveMoved() && !p.turnedAway && !p.inDoubt {
 		// It may have been refused for long by a busy shard, which must not leave it without time for a split or a failover.

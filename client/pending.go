@@ -33,7 +33,6 @@ type pending struct {
 	place uint64 // of that transaction, among all that were released
 	from  *submission
 	index int
-	turns *shardTurns // of which it holds one, unless nil
 	table *routing.Table
 	route *routing.Route // its key's, in table
 	// sentBy is the route by which it last left, or nil.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -165,8 +166,7 @@ func (c *Client) Write(ctx context.Context, writes ...Write) ([]Result, error) {
 }
 
 // Submit starts writes and returns, after waiting for room if
-// Options.MaxPendingBytes are under way, or 2,048 writes to one shard's kept prefixes.
-// Unless it returns an error, which
+// Options.MaxPendingBytes are under way. Unless it returns an error, which
 // means that nothing was sent, it calls done once for each write with its
 // index. The calls come from several goroutines and must not block.
 //
@@ -230,4 +230,12 @@ func (w *Write) condition() (wire.Condition, wire.Hash, error) {
 		return wire.IfValueHash, *w.IfValueHash, nil
 	}
 	return wire.Always, wire.Hash{}, nil
+}
+
+// checkKept returns why no node would take a write of key, if that is because of its prefix.
+func (c *Client) checkKept(key []byte) error {
+	if c.kept.Of(key) == nil {
+		return nil
+	}
+	return kept.ValidateKey(key)
 }

@@ -30,11 +30,10 @@ const (
 // A writer moves pending writes between the lanes of their primaries, flights on
 // streams and waits for a retry. Its own goroutine runs only while there are some.
 type writer struct {
-	client    *Client
-	signer    *signing.Signer
-	dialer    streamDialer
-	room      *semaphore.Weighted // of Options.MaxPendingBytes
-	keptTurns keptTurns
+	client *Client
+	signer *signing.Signer
+	dialer streamDialer
+	room   *semaphore.Weighted // of Options.MaxPendingBytes
 	// settling holds one for each stream that is handing out results. A seal decides
 	// two seconds of writes at once, and on every core they would keep reads waiting.
 	settling chan struct{}
@@ -95,13 +94,8 @@ func (w *writer) submit(s *submission, all []pending) {
 		for ; len(all) > 0 && weight < maxMessageBytes; all = all[1:] {
 			if p := &all[0]; p.last.reason != "" {
 				p.deliver()
-			} else if w.takeTurn(p, len(piece) == 0) {
-				piece, weight = append(piece, p), weight+p.weight()
-			} else if len(piece) > 0 {
-				break // They must leave, or no turn may ever come.
 			} else {
-				p.last = verdict{reason: Canceled}
-				p.deliver()
+				piece, weight = append(piece, p), weight+p.weight()
 			}
 		}
 		if w.room.Acquire(s.ctx, weight) != nil {
@@ -129,12 +123,7 @@ func (w *writer) submit(s *submission, all []pending) {
 	}
 }
 
-func (p *pending) deliver() {
-	if p.turns != nil {
-		p.turns.Release(1)
-	}
-	p.from.deliver(p.index, p.result())
-}
+func (p *pending) deliver() { p.from.deliver(p.index, p.result()) }
 
 func (s *submission) deliver(index int, r Result) {
 	if s.undecided.Add(-1) == 0 {

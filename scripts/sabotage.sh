@@ -960,7 +960,7 @@ guard "the second member's word for a state diff" internal/testing/sim TestAStat
 	internal/node/aids/inbox.go 'bytes.Equal(a.Data, b.Data)' 'bytes.Equal(a.Data, a.Data)'
 
 guard "the silence of a backup that gets state diffs" internal/testing/sim TestABatchFromAStateDiffIsNotAttested \
-	internal/node/replica/replica.go '!b.computed() || b.FromDiff' '!b.computed()'
+	internal/node/replica/replica.go 'b.FromDiff || !r.keepsDate' '!r.keepsDate'
 
 guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
 	internal/sealer/cadence/hurry.go 'if r.Relieves {' 'if false {'
@@ -990,6 +990,33 @@ guard "backups' refusal of a write that leaves no version" internal/testing/sim 
 
 guard "backups' check of a batch's kept prefixes" internal/testing/sim TestH4NoBackupAttests \
 	internal/node/replica/history.go 'return true, errWrongKept' ''
+
+guard "the ledger's test of a date" internal/sealer/ledger TestH1 \
+	internal/sealer/ledger/seal.go 'cut.Date != 0 && cut.Date != l.Epoch ||' ''
+
+guard "two members' word for a date" internal/testing/sim TestH1NoMembersWord \
+	internal/sealer/proposer/pool.go 'c.Date != d.Date ||' ''
+
+guard "backups' refusal of a kept key that is written twice" internal/testing/sim TestH7NoBackupAttests \
+	internal/node/replica/vet.go 'case d.keptTwice:' 'case false:'
+
+guard "backups' test of a rollback" internal/testing/sim TestH7NoBackupAttests \
+	internal/node/replica/vet.go '!r.mayRollBack(b)' 'false'
+
+guard "one date for a cut" internal/testing/sim TestH7NoBackupAttests \
+	internal/node/replica/rollback.go '(before == 0 || b.Body.Date() == before) && ' ''
+
+guard "later dates for a slow shard" internal/testing/sim TestH7AShardThatIsTooSlow \
+	internal/node/replica/dating.go 'case d.missed || d.slack > 0:' 'case false:'
+
+guard "kept writes' giving way to a transaction" internal/testing/sim TestT10WritesToAKeptKey \
+	internal/node/replica/dating.go 'claims.bar(q.write)' 'claims.bar(q.write) && false'
+
+guard "kept writes' giving way to a split" internal/testing/sim TestKeptWritesStarveNoSplit \
+	internal/node/replica/dating.go 'PutOffKept() { r.kept.putOffAll() }' 'PutOffKept() {}'
+
+guard "the excuse of a primary whose kept key is busy" internal/testing/sim TestAppealsThatWaitForOneKey \
+	internal/node/appeals/appeals.go ' || a.keyWentTo(state.Cut)' ''
 
 guard "the sealers' refusal of batches from before a closing" internal/testing/sim TestH4NoBatchFromBefore \
 	internal/sealer/ledger/history.go 'h.Still <= s.Epoch' 'false' \

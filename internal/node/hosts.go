@@ -23,6 +23,8 @@ func (h replicaHost) OldestID(judged uint64) uint64 { return h.n.ids.Oldest(judg
 
 func (h replicaHost) BeatOf(epoch uint64) uint64 { return h.n.session.BeatOf(epoch) }
 
+func (h replicaHost) JudgedLag() uint64 { return h.n.session.JudgedLag() }
+
 func (h replicaHost) WantsIDs(r *replica.Replica) { h.n.ids.Recall(h.n.shards.Get(r.Shard())) }
 
 func (h replicaHost) Log(r *replica.Replica, s *replica.Batch) {

@@ -75,7 +75,7 @@ func (n *Node) review() {
 			continue // It goes by hearsay, and only serves reads.
 		}
 		n.links.ReviewGaps(s)
-		if n.peers.ReviewQuorum(s); !s.Quorum && s.IntakeBytes() > 0 {
+		if n.peers.ReviewQuorum(s); !s.Quorum && s.QueuedBytes() > 0 {
 			n.shards.Touch(s)
 		}
 		if s.Member() {

@@ -7,8 +7,8 @@ Found by: a model that checked recorded histories. It was then shown in the simu
 
 **Cause.** A key takes one write an epoch, but all its writes took places in the batch and the shard's queue, each for four epochs.
 
-**Fix.** Once half a batch of writes is unanswered, a shard refuses a fifth to the same key as `overloaded`.
+**Fix.** A shard refuses a fifth write to the same key as `overloaded`. Since [dated batches](../dated-batches.md), those that wait take no place in a batch.
 
 **Test.** `TestH1ABusyKeptKeyStarvesNoQuietOne`.
 
-**Cost.** Of over 512 conditional writes to one key at once, the rest need a retry to hear that they have failed. No format changed. Speed was not measured.
+**Cost.** None is left. Until dated batches, of over 512 conditional writes to one key the rest needed a retry to hear that they had failed.

@@ -180,8 +180,7 @@ export class Courier {
         if (primary) this.client.nodes.demote(primary.url);
         for (const p of item.pending) {
           [p.last, p.down] = [verdict, down];
-          if (p.shard && claims(verdict)) p.shard.decidedAt = at;
-          if (!claims(verdict)) p.patience?.excuse(Math.max(excusedMs, (p.shard?.decidedAt ?? 0) - sentAt));
+          if (!claims(verdict)) p.patience?.excuse(excusedMs);
           if (lookupFailed(verdict)) p.patience?.excuseLookup(at - sentAt);
           some.push(p);
         }

@@ -7,7 +7,6 @@ import { isFinal } from "./outcome.js";
 import type { Patience } from "./patience.js";
 import type { Operation } from "./signing.js";
 import type { Ticket } from "./ticket.js";
-import type { Progress } from "./turns.js";
 import { claims, isEcho, isHopeless, mayHaveMoved, NO_ROOT, objects, passes, type Verdict } from "./verdict.js";
 
 /** A write that is under way, or one operation of a transaction. */
@@ -33,8 +32,6 @@ export interface Pending {
   doubt?: string;
   /** The deletes of a range share this, and go on waiting for their turns as long as some are decided. */
   bulk?: { decidedAt: number };
-  /** Under a kept prefix, that of its shard. A slow one seals few such writes in an epoch, so they wait for their turns at the node too. */
-  shard?: Progress;
 }
 
 /** A transaction that is under way. Each of its operations is retried as a write is, and they share one ticket and their doubt. */

@@ -13,7 +13,6 @@ import { Courier } from "./courier.js";
 import { Dates } from "./dates.js";
 import { type DeletedRange, DeleteError, deleteRange, DeleteStoppedError, type Deletion } from "./deletion.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
-import { keptAt } from "./history.js";
 import { isLargePart, type Large, LargeTurns } from "./large.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
@@ -23,7 +22,6 @@ import { Rights } from "./rights.js";
 import { type Content, MAX_GROUP_WRITES, type Operation, Signer, sizeOf } from "./signing.js";
 import { checkRetryOf, Ticket } from "./ticket.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
-import { KEPT_GROUP_WRITES, Turns } from "./turns.js";
 import type { Verdict } from "./verdict.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
@@ -114,9 +112,9 @@ function measure(operations: Operation[], routes: Routes | undefined): { bytes: 
   return { bytes, large: sizes.some(isLargePart) ? { bytes, shards, partners, failures: new Map() } : undefined };
 }
 
-function* groupsOf(writes: Pending[], most = MAX_GROUP_WRITES): Generator<Pending[]> {
+function* groupsOf(writes: Pending[]): Generator<Pending[]> {
   for (let first = 0, end = 0; first < writes.length; first = end) {
-    for (let bytes = 0; end < Math.min(writes.length, first + most) && bytes < GROUP_BYTES; end++) {
+    for (let bytes = 0; end < Math.min(writes.length, first + MAX_GROUP_WRITES) && bytes < GROUP_BYTES; end++) {
       bytes += sizeOf((writes[end] as Pending).ticket.content);
     }
     yield writes.slice(first, end);
@@ -128,7 +126,6 @@ export class Publisher {
   private readonly closing = new AbortController();
   private readonly smallTurns = new Line(TXNS_AT_ONCE);
   private readonly largeTurns: LargeTurns;
-  private readonly keptTurns = new Turns(this.closing.signal);
   private readonly dates: Dates;
   private readonly courier: Courier;
   private firstRoot: Promise<unknown> | undefined;
@@ -258,29 +255,14 @@ export class Publisher {
   private async deliver(writes: Pending[]): Promise<void> {
     const pursuits: Promise<void>[] = [];
     const giveUp = (p: Pending) => void pursuits.push(this.pursue(p));
-    const isKept = (p: Pending) => keptAt(this.client.verifier.kept, p.ticket.content.key) !== undefined;
     const own = writes.filter((p) => !p.ticket.foreign);
     writes.filter((p) => p.ticket.foreign).forEach(giveUp);
-    const groups = groupsOf(own.filter((p) => !isKept(p)));
+    const groups = groupsOf(own);
     const work = async () => {
       for (const group of groups) await this.courier.persist(group, undefined, giveUp);
     };
-    await Promise.all([...Array.from({ length: GROUPS_AT_ONCE }, work), this.deliverKept(own.filter(isKept), giveUp)]);
+    await Promise.all(Array.from({ length: GROUPS_AT_ONCE }, work));
     await Promise.all(pursuits);
-  }
-
-  private async deliverKept(writes: Pending[], giveUp: (p: Pending) => void): Promise<void> {
-    if (writes.length === 0) return;
-    const [routes, byShard] = [await this.courier.routes(), new Map<number | undefined, Pending[]>()];
-    for (const p of writes) {
-      const shard = routes?.shardOf(p.ticket.content.key);
-      (byShard.get(shard) ?? byShard.set(shard, []).get(shard))?.push(p);
-    }
-    await Promise.all([...byShard].flatMap(([shard, some]) =>
-      [...groupsOf(some, KEPT_GROUP_WRITES)].map((group) => this.keptTurns.take(shard, group.length, (progress) => {
-        for (const p of group) p.shard = progress;
-        return this.courier.persist(group, undefined, giveUp);
-      }))));
   }
 
   private async pursue(p: Pending): Promise<void> {

@@ -156,36 +156,6 @@ describe("patience", { concurrency: true }, () => {
   });
 });
 
-test("a shard is sent no more writes under a kept prefix than it can seal in time", async (t) => {
-  let [underWay, most] = [0, 0];
-  const { config } = await scripted(t, async (log, _response, { count }) => {
-    most = Math.max(most, (underWay += count));
-    await sleep(100);
-    underWay -= count;
-    return seal(log);
-  });
-  const publisher = await publisherOf(t, { ...config, history: [{ prefix: "k", from_epoch: 1 }] });
-  assert.deepEqual(outcomes(await publisher.write(Array.from({ length: 6000 }, (_, i) => ({ key: `k${i}`, value: "" })))), ["sealed"]);
-  assert.ok(most <= 2048, `${most} were under way`);
-});
-
-test("a write under a kept prefix that queued behind decided ones is sent again", async (t) => {
-  let skippedMs = 0;
-  const now = performance.now.bind(performance);
-  t.mock.method(performance, "now", () => now() + skippedMs);
-  for (const failure of [{ outcome: "refused", reason: "overloaded" }, { outcome: "unknown", reason: "timed_out" }]) {
-    for (const first of ["sealed", "refused"]) {
-      const { config } = await scripted(t, (log, response, { count, writes }) => {
-        if (count === 1) return seal(log);
-        skippedMs += 4e6;
-        response.end(Buffer.concat([frameOf(first === "sealed" ? seal(log) : failure, [0], writes), frameOf(failure, [1])]));
-      });
-      const publisher = await publisherOf(t, { ...config, history: [{ prefix: "k", from_epoch: 1 }] }, { patienceMs: 1e6 });
-      assert.deepEqual(outcomes(await publisher.write(records(2))), [first]);
-    }
-  }
-});
-
 test("parts that have missed each other are sent again together", { todo: "known bug parts-fall-out-of-step" }, async (t) => {
   const [log, attempts, conflict] = [new TestLog().seal(2), [0, 0], { outcome: "refused", reason: "conflict" }];
   let runAhead;

@@ -198,6 +198,13 @@ func (p *Prover) DropAfter(seq uint64) {
 	})
 }
 
+// RollBack is DropAfter, unless the later terms are all that p has to move from.
+func (p *Prover) RollBack(seq uint64) {
+	if v := p.nearest(seq); v != nil && v.seq <= seq {
+		p.DropAfter(seq)
+	}
+}
+
 // Forget says that the states before seq have left the proof window.
 func (p *Prover) Forget(before uint64) {
 	if all := *p.versions.Load(); len(all) == 0 || all[0].seq >= before {

@@ -25,9 +25,9 @@ const (
 	// MaxPrefixes is low because every notice lists them.
 	MaxPrefixes = 64
 	// MaxKeyBytes leaves room for what a version adds to its key.
-	MaxKeyBytes = page.MaxKeyBytes - suffixBytes
-
-	suffixBytes = 1 + 1 + 8 + 1
+	MaxKeyBytes = page.MaxKeyBytes - SuffixBytes
+	// SuffixBytes is what it adds.
+	SuffixBytes = 1 + 1 + 8 + 1
 )
 
 // A Prefix is one under which every change to a key leaves a version.
@@ -121,18 +121,21 @@ type Stamp struct {
 }
 
 // Of returns the key of key's version.
-func (s Stamp) Of(key []byte) []byte {
+func (s Stamp) Of(key []byte) []byte { return s.Append(make([]byte, 0, len(key)+SuffixBytes), key) }
+
+// Append appends that key to dst.
+func (s Stamp) Append(dst, key []byte) []byte {
 	var kind byte
 	if s.Deleted {
 		kind = 1
 	}
-	return append(UpTo(key, s.Era, s.Epoch), kind)
+	return append(appendUpTo(dst, key, s.Era, s.Epoch), kind)
 }
 
 // Parse reverses Stamp.Of.
 func Parse(version []byte) (key []byte, s Stamp, ok bool) {
 	key, rest, _ := bytes.Cut(version, []byte{0})
-	if len(rest) != suffixBytes-1 || rest[9] > 1 {
+	if len(rest) != SuffixBytes-1 || rest[9] > 1 {
 		return key, s, false
 	}
 	return key, Stamp{^rest[0], ^binary.BigEndian.Uint64(rest[1:]), rest[9] == 1}, true
@@ -164,8 +167,11 @@ func End(key []byte) []byte { return append(slices.Clip(key), 1) }
 
 // UpTo returns where those of an epoch and before it start, and the later ones end.
 func UpTo(key []byte, era uint8, epoch uint64) []byte {
-	bound := append(append(make([]byte, 0, len(key)+suffixBytes), key...), 0, ^era)
-	return binary.BigEndian.AppendUint64(bound, ^epoch)
+	return appendUpTo(make([]byte, 0, len(key)+SuffixBytes), key, era, epoch)
+}
+
+func appendUpTo(dst, key []byte, era uint8, epoch uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(dst, key...), 0, ^era), ^epoch)
 }
 
 // Separates reports whether a shard that starts at bound would have some key's version of the epoch

@@ -21,9 +21,26 @@ type Appeal struct {
 // Walk implements codec.Walker.
 func (m *Appeal) Walk(c *codec.C) {
 	m.Part.Walk(c)
-	c.Bool(&m.Part.IsWrite)
+	c.Bool(&m.Part.ofWrite)
 	new(ProofCodec).Walk(c, &m.Part.Proof)
 	codec.Uint(c, &m.LastEpoch)
+}
+
+// AsPart returns a hashed write in the form in which it is appealed: a transaction of one
+// operation, which has the write's Digest and Proof. No batch takes it so.
+func (w *Write) AsPart() *Txn {
+	op := Op{Kind: w.Kind(), Condition: w.Condition, ValueHash: w.ValueHash, Key: w.Key, Value: w.Value}
+	return &Txn{ID: w.ID, Ops: []Op{op}, ofWrite: true, hashed: true, digest: w.Digest(), Proof: w.Proof}
+}
+
+// AsWrite reverses AsPart, and returns nil for the part of a transaction.
+func (t *Txn) AsWrite() *Write {
+	if !t.ofWrite {
+		return nil
+	}
+	w := t.Ops[0].Write(t.ID)
+	w.Proof = t.Proof
+	return &w
 }
 
 // A Miss is a backup's word that its primary had an appealed part in good time for Epoch, which did not take it.

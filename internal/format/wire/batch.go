@@ -21,7 +21,7 @@ type Batch struct {
 	Action Action
 }
 
-// An Action is the one thing that a batch does: *Requests, *Commit, *SplitOff or *Merge.
+// An Action is the one thing that a batch does: *Requests, *Commit, *Rollback, *SplitOff or *Merge.
 type Action interface{ isAction() }
 
 // Requests are what publishers sent. There is at least one.
@@ -32,7 +32,9 @@ type Requests struct {
 	// CutSeq, with Parts, is the seq of the sealed cut that the batch was closed on. No offer overwrites
 	// a plain write of a later batch.
 	CutSeq uint64
-	// Kept has the prefixes under which the parts' writes leave versions, in order of first use (H2).
+	// Date, unless zero, is the only epoch in which the batch may take effect. Each of its Writes then leaves a version (H1).
+	Date uint64
+	// Kept has the prefixes under which the writes and the parts leave versions, in order of first use (H2).
 	Kept kept.Prefixes
 	// Provisional, with Parts, says that a part's failed condition ceases to count if a later batch of the same
 	// cut writes a key that it tests (T8), and that the parts move no page until one is taken (T3). It is set from format 5 on.
@@ -44,6 +46,12 @@ type Requests struct {
 // A Commit applies some parts of the batch before it. Only the sealers make one (T7).
 type Commit struct {
 	Taken Bitmap
+}
+
+// A Rollback undoes the dated batches before it, which have missed their date (H7). They stay in the chain, and count for nothing.
+type Rollback struct {
+	// To is the seq of the batch whose state the shard has again.
+	To uint64
 }
 
 // A SplitOff gives the keys from At upward to the shard To. Its batch is the last of its generation.
@@ -58,6 +66,7 @@ type SplitOff struct {
 
 func (*Requests) isAction() {}
 func (*Commit) isAction()   {}
+func (*Rollback) isAction() {}
 func (*SplitOff) isAction() {}
 
 // Writes returns the batch's plain writes, if it has any.
@@ -66,6 +75,14 @@ func (b *Batch) Writes() []Write {
 		return r.Writes
 	}
 	return nil
+}
+
+// Date returns that of the batch's Requests, or zero.
+func (b *Batch) Date() uint64 {
+	if r, ok := b.Action.(*Requests); ok {
+		return r.Date
+	}
+	return 0
 }
 
 // HasFlatIDs reports whether the batch has Requests with FlatIDs.
@@ -97,6 +114,12 @@ func (b *Batch) Commit() *Commit {
 	return commit
 }
 
+// Rollback returns the batch's action if that is a rollback, and otherwise nil.
+func (b *Batch) Rollback() *Rollback {
+	rollback, _ := b.Action.(*Rollback)
+	return rollback
+}
+
 // Split returns the batch's action if that is a split, and otherwise nil.
 func (b *Batch) Split() *SplitOff {
 	split, _ := b.Action.(*SplitOff)
@@ -117,6 +140,9 @@ const (
 	keptKind   = 3 // partsKind, and then what history adds
 	reuseKind  = 4 // a split to a number that has been used before
 	mergeKind  = 5
+	// These two are from format 6 on.
+	rollbackKind = 6
+	datedKind    = 7 // a date, and then any kind of Requests
 
 	provisionalBit = 64 // is added to partsKind or keptKind
 	repacksBit     = 32 // is added to mergeKind, or to reuseKind for any split
@@ -133,6 +159,8 @@ func (b *Batch) Walk(c *codec.C) {
 		kind = partsKind
 	case b.Commit() != nil:
 		kind = commitKind
+	case b.Rollback() != nil:
+		kind = rollbackKind
 	case b.Split() != nil && b.Split().Repacks:
 		kind = reuseKind | repacksBit
 	case b.Split() != nil && b.Split().FirstSeq > 0:
@@ -162,8 +190,14 @@ func (b *Batch) Walk(c *codec.C) {
 		b.walkWritesOrSplit(c, version)
 		return
 	}
-	codec.Uint(c, &kind)
-	b.walkAction(c, kind)
+	if b.Date() != 0 {
+		codec.Uint(c, new(uint8(datedKind)))
+		b.walkDated(c, kind)
+	} else if codec.Uint(c, &kind); kind == datedKind && version == BatchVersion {
+		b.walkDated(c, 0)
+	} else {
+		b.walkAction(c, kind, version)
+	}
 	if !c.Decoding() {
 		return
 	}
@@ -175,7 +209,34 @@ func (b *Batch) Walk(c *codec.C) {
 	}
 }
 
-func (b *Batch) walkAction(c *codec.C, kind uint8) {
+// walkDated walks what follows datedKind.
+func (b *Batch) walkDated(c *codec.C, kind uint8) {
+	date := b.Date()
+	codec.Uint(c, &date)
+	codec.Uint(c, &kind)
+	b.walkAction(c, kind, BatchVersion)
+	r, ok := b.Action.(*Requests)
+	if !ok {
+		c.Fail("only requests have a date")
+		return
+	}
+	if kind == writesKind {
+		r.walkKept(c, BatchVersion)
+	}
+	if !c.Decoding() {
+		return
+	}
+	if r.Date = date; date <= b.Judged || len(r.Parts) > 0 && date != b.Judged+1 {
+		c.Fail("a batch cannot be sealed at its date")
+	}
+	for i := range r.Writes {
+		if key := r.Writes[i].Key; r.Kept.Of(key) == nil || kept.ValidateKey(key) != nil {
+			c.Fail("a write of a dated batch can have no version")
+		}
+	}
+}
+
+func (b *Batch) walkAction(c *codec.C, kind, version uint8) {
 	switch kind {
 	case writesKind:
 		r := actionOf[Requests](c, b)
@@ -193,10 +254,15 @@ func (b *Batch) walkAction(c *codec.C, kind uint8) {
 			c.Fail("a batch has no parts or too many, or does not follow its cut")
 		}
 		if kind&^provisionalBit == keptKind {
-			r.walkKept(c)
+			r.walkKept(c, version)
 		}
 	case commitKind:
 		actionOf[Commit](c, b).Taken.Walk(c)
+	case rollbackKind:
+		rollback := actionOf[Rollback](c, b)
+		if codec.Uint(c, &rollback.To); rollback.To >= b.Seq {
+			c.Fail("a rollback does not go back")
+		}
 	case reuseKind, reuseKind | repacksBit:
 		split := actionOf[SplitOff](c, b)
 		if c.Decoding() {
@@ -217,12 +283,14 @@ func (b *Batch) walkAction(c *codec.C, kind uint8) {
 	}
 }
 
-func (r *Requests) walkKept(c *codec.C) {
+func (r *Requests) walkKept(c *codec.C, version uint8) {
 	if codec.List(c, (*[]kept.Prefix)(&r.Kept)); len(r.Kept) == 0 || r.Kept.Validate() != nil {
 		c.Fail("a batch has no kept prefixes, or bad ones")
 	}
 	for i := range r.Parts {
-		c.Bool(&r.Parts[i].IsWrite)
+		if version < BatchVersion { // Until format 6, a write under a kept prefix went as a part.
+			c.Bool(&r.Parts[i].ofWrite)
+		}
 		for _, op := range r.Parts[i].Ops {
 			if c.Decoding() && r.Kept.Of(op.Key) != nil && kept.ValidateKey(op.Key) != nil {
 				c.Fail("a key can have no version")

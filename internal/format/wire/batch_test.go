@@ -32,6 +32,16 @@ var batchSamples = []struct {
 	{&SplitOff{To: 9, At: []byte("m"), Repacks: true}, "03", "24" + "09016d00"},
 	{&Merge{9, []byte("t"), Contents{[]WholePage{{Slot: 5, Lo: []byte("m")}}}, true}, "03", "25" + "090174" + "01" + "05016d" + "00"},
 	{&Commit{Taken: Bitmap{5}}, "03", "02" + "0105"},
+	{&Rollback{To: 1}, "03", "06" + "01"},
+	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}, Date: 6, Kept: kept.Prefixes{{Prefix: "k"}}}, "04", "0706" + "00" + "01" + sampleWrite + sampleKept},
+	{
+		&Requests{Parts: []Txn{{Ops: []Op{{Kind: OpDelete, Key: []byte("k")}}}}, CutSeq: 2, Provisional: true, Date: 5, Kept: kept.Prefixes{{Prefix: "k"}}},
+		"04", "0705" + "43" + "00" + "01" + sampleID + "01" + "0100016b0000" + "0000" + "02" + sampleKept,
+	},
+	{
+		&Requests{Parts: []Txn{{Ops: []Op{{Kind: OpDelete, Key: []byte("k")}}, ofWrite: true}}, CutSeq: 2, FlatIDs: true, Kept: kept.Prefixes{{Prefix: "k"}}},
+		"03", "03" + "00" + "01" + sampleID + "01" + "0100016b0000" + "0000" + "02" + sampleKept + "01",
+	},
 	{
 		&Requests{
 			Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}, CutSeq: 2, FlatIDs: true,
@@ -44,6 +54,7 @@ var batchSamples = []struct {
 var (
 	sampleID    = strings.Repeat("00", 17)
 	sampleWrite = sampleID + "0000016b0176"
+	sampleKept  = "01" + "016b0000"
 )
 
 func sampleBatch(version, rest string) []byte {
@@ -66,14 +77,20 @@ func TestEachActionKeepsItsEncoding(t *testing.T) {
 
 func TestABatchWithoutExactlyOneActionIsMalformed(t *testing.T) {
 	for name, raw := range map[string][]byte{
-		"nothing":               sampleBatch("02", "000000"),
-		"writes and a split":    sampleBatch("02", "01"+sampleWrite+"09016d"),
-		"a split at no key":     sampleBatch("02", "000900"),
-		"no parts":              sampleBatch("03", "01"+"01"+sampleWrite+"0002"),
-		"no writes":             sampleBatch("04", "0000"),
-		"writes of version 3":   sampleBatch("03", "0001"+sampleWrite),
-		"a commit of version 4": sampleBatch("04", "020105"),
-		"an unknown action":     sampleBatch("03", "03"),
+		"nothing":                 sampleBatch("02", "000000"),
+		"writes and a split":      sampleBatch("02", "01"+sampleWrite+"09016d"),
+		"a split at no key":       sampleBatch("02", "000900"),
+		"no parts":                sampleBatch("03", "01"+"01"+sampleWrite+"0002"),
+		"no writes":               sampleBatch("04", "0000"),
+		"writes of version 3":     sampleBatch("03", "0001"+sampleWrite),
+		"a commit of version 4":   sampleBatch("04", "020105"),
+		"a date that has passed":  sampleBatch("04", "0704"+"0001"+sampleWrite+sampleKept),
+		"a date and a plain key":  sampleBatch("04", "0705"+"0001"+sampleWrite+"01016a0000"),
+		"a date and a version":    sampleBatch("04", "0705"+"0001"+sampleID+"0000026b000176"+sampleKept),
+		"parts with a later date": sampleBatch("04", "0706"+"4100"+"01"+sampleID+"01"+"010001640000"+"0000"+"02"),
+		"a dated commit":          sampleBatch("04", "0705"+"020105"),
+		"a rollback to itself":    sampleBatch("03", "0603"),
+		"an unknown action":       sampleBatch("03", "03"),
 	} {
 		if codec.Decode(raw, new(Batch)) == nil {
 			t.Errorf("a batch with %s was decoded", name)
@@ -82,8 +99,6 @@ func TestABatchWithoutExactlyOneActionIsMalformed(t *testing.T) {
 }
 
 func FuzzBatch(f *testing.F) {
-	part := (&Write{Key: []byte("k/a")}).AsPart()
-	f.Add(codec.Append(nil, &Batch{Seq: 1, Action: &Requests{Parts: []Txn{*part}, Kept: kept.Prefixes{{Prefix: "k/"}}}}))
 	for _, sample := range batchSamples {
 		f.Add(sampleBatch(sample.version, sample.rest))
 	}

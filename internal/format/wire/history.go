@@ -79,13 +79,21 @@ func (hs Histories) ObjectionTo(t *Txn, judged uint64) Reason {
 	return NoReason
 }
 
-// KeptFor returns the Requests.Kept of a batch with these parts, to which there is no objection.
-func (hs Histories) KeptFor(parts []Txn, judged uint64) (prefixes kept.Prefixes) {
-	for i := range parts {
-		for _, op := range parts[i].Own() {
-			if h := hs.Of(op.Key, judged); h != nil && !slices.Contains(prefixes, h.Prefix) {
-				prefixes = append(prefixes, h.Prefix)
-			}
+// KeptFor returns the Kept of some requests, to which there is no objection.
+func (hs Histories) KeptFor(r *Requests, judged uint64) (prefixes kept.Prefixes) {
+	add := func(key []byte) {
+		if len(prefixes) > 0 && prefixes[len(prefixes)-1].Covers(key) {
+			return
+		} else if h := hs.Of(key, judged); h != nil && !slices.Contains(prefixes, h.Prefix) {
+			prefixes = append(prefixes, h.Prefix)
+		}
+	}
+	for i := 0; r.Date != 0 && i < len(r.Writes); i++ {
+		add(r.Writes[i].Key)
+	}
+	for i := range r.Parts {
+		for _, op := range r.Parts[i].Own() {
+			add(op.Key)
 		}
 	}
 	return prefixes
@@ -121,10 +129,20 @@ func (h *HistoryChange) Walk(c *codec.C) {
 	codec.Uint(c, &h.Closed)
 }
 
-// AsPart returns a hashed write as a transaction of one operation, which has the write's Digest and Proof (H1).
-func (w *Write) AsPart() *Txn {
-	op := Op{Kind: w.Kind(), Condition: w.Condition, ValueHash: w.ValueHash, Key: w.Key, Value: w.Value}
-	return &Txn{ID: w.ID, Ops: []Op{op}, IsWrite: true, hashed: true, digest: w.Digest(), Proof: w.Proof}
+// AppendVersioned appends the writes of dated requests as their shard applies them: each is followed by
+// the put of its version (H2), which has the condition IfChanged. The result is never encoded.
+func (r *Requests) AppendVersioned(all []Write) []Write {
+	keyBytes := 0
+	for i := range r.Writes {
+		keyBytes += len(r.Writes[i].Key) + kept.SuffixBytes
+	}
+	keys := make([]byte, 0, keyBytes)
+	for i := range r.Writes {
+		w, start := &r.Writes[i], len(keys)
+		keys = kept.Stamp{Era: r.Kept.Of(w.Key).Era, Epoch: r.Date, Deleted: w.Delete}.Append(keys, w.Key)
+		all = append(all, *w, Write{Key: slices.Clip(keys[start:]), Value: w.Value, Condition: IfChanged, hashed: true, valueSum: w.ValueSum()})
+	}
+	return all
 }
 
 // WithVersions returns a hashed part as its shard applies it in an epoch: each write that changes a key

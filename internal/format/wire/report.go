@@ -134,6 +134,8 @@ type Attestation struct {
 	// batches' request ids and outcomes.
 	Judged uint64
 	IDs    Hash
+	// Date, unless zero, is the only epoch in which the cut may be sealed (H1).
+	Date uint64
 	// Offers is nil unless Head has parts, and can still be sealed in the epoch that they need.
 	Offers *Offers
 }
@@ -149,6 +151,7 @@ func (a *Attestation) Walk(c *codec.C) {
 	c.Bool(&a.Merges)
 	codec.Uint(c, &a.Judged)
 	a.IDs.Walk(c)
+	codec.Uint(c, &a.Date)
 	codec.Optional(c, &a.Offers)
 }
 

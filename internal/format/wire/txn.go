@@ -99,9 +99,8 @@ type Txn struct {
 	// Before and After count the operations on either side of those that the part is for.
 	// The Digest does not cover them.
 	Before, After uint8
-	// IsWrite says that it comes from Write.AsPart. Only a batch encodes that, so no publisher can set it.
-	IsWrite  bool
-	versions uint8 // that WithVersions added
+	ofWrite       bool  // it comes from Write.AsPart. Walk leaves that out, so no publisher can set it
+	versions      uint8 // that WithVersions added
 
 	// These are what Hash last computed.
 	hashed bool
@@ -139,7 +138,7 @@ func (t *Txn) Hashed() bool { return t.hashed }
 func (t *Txn) Digest() Hash {
 	if t.hashed {
 		return t.digest
-	} else if t.IsWrite {
+	} else if t.ofWrite {
 		return new(t.Ops[0].Write(t.ID)).Digest()
 	}
 	var room [512]byte
@@ -192,7 +191,7 @@ func (t *Txn) Validate() error {
 	switch {
 	case !writes:
 		return errors.New("the transaction writes nothing")
-	case t.IsWrite && len(t.Ops) > 1:
+	case t.ofWrite && len(t.Ops) > 1:
 		return errors.New("a write has one key")
 	case int(t.Before)+int(t.After) >= len(t.Ops):
 		return errors.New("the part is for no operation")

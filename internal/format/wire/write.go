@@ -67,6 +67,8 @@ const (
 	Always      Condition = iota
 	IfAbsent              // the key has no record
 	IfValueHash           // the key has a record whose value hashes to Write.ValueHash
+	// IfChanged is for a version alone, and no publisher can name it. The write before it has changed its own key.
+	IfChanged
 )
 
 // A Write puts or deletes one record.

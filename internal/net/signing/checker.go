@@ -135,11 +135,8 @@ func (c *Checker) Check(writes []*wire.Write) []*Publisher {
 
 // CheckTxns is Check for parts of transactions. A part passes only if it is signed, and its
 // publisher may make all the transaction's writes, so every shard reaches the same verdict.
-// One that stands for a plain write needs what that would.
 func (c *Checker) CheckTxns(parts []*wire.Txn) []*Publisher {
-	return checkLeaves(c, parts, func(p *Publisher, t *wire.Txn) bool {
-		return (p.Signs() || t.IsWrite) && p.MayCommit(t)
-	})
+	return checkLeaves(c, parts, func(p *Publisher, t *wire.Txn) bool { return p.Signs() && p.MayCommit(t) })
 }
 
 // A checking is the state of one call of checkLeaves.

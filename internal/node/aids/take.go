@@ -157,7 +157,7 @@ func (x *Exchange) relieve(s *shards.Shard) {
 
 // awaitsAids reports whether the aids that were promised for a batch are still worth waiting for.
 func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
-	if !batch.Promise.Has(wire.MultiproofFollows | wire.StateDiffsFollow) {
+	if !batch.Promise.Has(wire.MultiproofFollows|wire.StateDiffsFollow) || s.Void(batch) {
 		return false
 	}
 	state, now, epoch := s.State(), x.env.Now(), x.session.Interval()
@@ -202,7 +202,7 @@ func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
 		for _, to := range x.owedAids(s, batch) {
 			a.WantsMultiproof, a.WantsStateDiff = a.WantsMultiproof || to.Has(wire.MultiproofFollows), a.WantsStateDiff || to.Has(wire.StateDiffsFollow)
 		}
-		if s.Leads() || s.Unchecked() { // That attests only what it has tried on its own pages (R10).
+		if s.Leads() || s.Void(batch) || s.Unchecked() { // The last attests only what it has tried on its own pages (R10).
 			continue
 		}
 		a.Given, _ = aidedOf(s).Multiproof(batch.Position, s.State().Primary)

@@ -7,6 +7,7 @@
 package appeals
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -72,6 +73,8 @@ type trial struct {
 	laterSeq   uint64
 	skips      int
 	ignored    bool
+	// rivalSeq, unless zero, is the first dated batch in which another write has had its key.
+	rivalSeq uint64
 	rivalry
 }
 
@@ -230,17 +233,17 @@ func (d *Docket) endOf(s *shards.Shard, a *appeal) (_ wire.Result, ended bool) {
 		return outcome, true
 	case d.late(a):
 		return wire.Result{Outcome: wire.Unknown, Reason: wire.Expired}, true
-	case !s.Orderable(a.part) || !a.offered && d.session.Histories().Of(a.part.Ops[0].Key, d.session.Epoch()) != nil:
+	case !s.Orderable(a.part):
 		return unknown, true
 	}
 	// No copy can be taken any more, and none was (T9).
-	return replica.GivenUp(a.part), a.offered && s.Epoch() >= max(a.endEpoch, a.lastEpoch) && s.Holds() && s.Recalls(a.part.ID)
+	return replica.GivenUp, a.offered && s.Epoch() >= max(a.endEpoch, a.lastEpoch) && s.Holds() && s.Recalls(a.part.ID)
 }
 
 // pursue gives the primary an appeal that it has not ordered, once an epoch.
 func (d *Docket) pursue(s *shards.Shard, a *appeal) {
 	state := s.State()
-	if a.shard != s || a.generation != state.Generation {
+	if a.shard != s || a.generation != state.Generation || a.keyWentTo(state.Cut) {
 		a.trial = trial{shard: s, generation: state.Generation}
 	}
 	if d.excused(s, a) {
@@ -282,13 +285,36 @@ func (d *Docket) countSkips(a *appeal) {
 }
 
 // noteLaterWork looks at a batch that has just been computed. A shard without room takes deletes, and no puts.
+// A primary whose dated batch has the write is no censor if that misses its date, but the time counts against it.
 func (a *appeal) noteLaterWork(b *replica.Batch) {
-	if a.shard.Lack != wire.NoReason && intake.HasPut(a.part) {
+	own, rival := a.inDated(b)
+	if rival && a.rivalSeq == 0 {
+		a.rivalSeq = b.Seq
+	} else if rollback := b.Body.Rollback(); rollback != nil && rollback.To < a.rivalSeq {
+		a.rivalSeq = 0
+	}
+	if own || a.shard.Lack != wire.NoReason && intake.HasPut(a.part) {
 		a.laterSeq, a.skips = 0, 0
 	} else if a.laterSeq == 0 && a.firstEpoch != 0 && b.Body.Judged > a.firstEpoch {
 		a.laterSeq = b.Seq
 	}
 }
+
+// inDated reports whether b is dated and has the appealed write, and whether it has another to the same key.
+func (a *appeal) inDated(b *replica.Batch) (own, rival bool) {
+	writes := b.Body.Writes()
+	for i := 0; i < len(writes) && b.Body.Date() != 0; i++ {
+		if bytes.Equal(writes[i].Key, a.part.Ops[0].Key) {
+			same := writes[i].Fingerprint() == a.part.Fingerprint()
+			own, rival = own || same, rival || !same
+		}
+	}
+	return own, rival
+}
+
+// keyWentTo reports whether a sealed cut has given the key's one change of an epoch to another write (H8).
+// That may have been appealed too, so the primary starts afresh.
+func (a *appeal) keyWentTo(cut wire.Position) bool { return a.rivalSeq != 0 && a.rivalSeq <= cut.Seq }
 
 // outlivesBatch reports whether a wait is longer than a batch has to be sealed, and so than any load that a shard survives would make it.
 func (d *Docket) outlivesBatch(epochs uint64, elapsed time.Duration) bool {

@@ -72,6 +72,9 @@ func (d *Docket) watchPrimary(s *shards.Shard, a *appeal) {
 	}
 	// It has had its time already for a write that is older than a batch may be.
 	b.watchedUntil, a.turnEnd = now+watchTime, max(d.session.Epoch(), min(d.session.Epoch()+turnEpochs, id.Epoch+d.session.Settings().JudgedLag()))
+	if !a.offered && d.session.Histories().Of(a.part.Ops[0].Key, d.session.Epoch()) != nil {
+		a.turnEnd = d.session.Epoch() + turnEpochs // Its key may be busy, which only the next batches will show.
+	}
 	if d.isEarly(a) && slices.ContainsFunc(d.held, func(other *appeal) bool { return other.shard == s && d.isEarly(other) }) {
 		a.passedOver = false // The two would count as one, so this one need not wait.
 	}
@@ -88,7 +91,8 @@ func (d *Docket) watchBatch(s *shards.Shard, batch *replica.Batch) {
 	b.chances.noteBatch(batch)
 	for _, a := range d.held {
 		if a.shard == s && a.passedOver && batch.Body.Judged < a.turnEnd {
-			a.passedOver = !slices.ContainsFunc(batch.Body.Writes(), func(w wire.Write) bool { return w.ID == a.part.ID })
+			_, rival := a.inDated(batch)
+			a.passedOver = (a.offered || !rival) && !slices.ContainsFunc(batch.Body.Writes(), func(w wire.Write) bool { return w.ID == a.part.ID })
 		}
 	}
 }

@@ -24,8 +24,7 @@ const excuseTime = time.Minute
 type round struct {
 	epoch, seq uint64
 	parts      []triedPart
-	crowded    bool     // an honest primary would have turned others away
-	busyKeys   []string // those for which it would have refused writes
+	crowded    bool // an honest primary would have turned others away
 	taken      wire.Bitmap
 	// Without a receipt, the primary has the benefit of the doubt. It cannot keep one from coming.
 	receipt *wire.Receipt
@@ -37,11 +36,10 @@ type triedPart struct {
 	alone  bool   // it has no partner
 }
 
-// An excuse names a part that has had its chance, or a sender or a key for which there was no room. One field is set.
+// An excuse names a part that has had its chance, or a sender for which there was no room. One field is set.
 type excuse struct {
 	id     wire.RequestID
 	sender uint64
-	key    string
 }
 
 type chances struct {
@@ -77,10 +75,7 @@ func (c *chances) noteBatch(b *replica.Batch) {
 		return
 	}
 	r := c.at(b.Body.Judged + 1)
-	r.seq, r.parts, r.busyKeys = b.Seq, make([]triedPart, len(parts)), nil
-	if r.crowded = replica.Crowded(parts); r.crowded {
-		r.busyKeys = replica.CrowdedKeys(parts)
-	}
+	r.seq, r.parts, r.crowded = b.Seq, make([]triedPart, len(parts)), replica.Crowded(parts)
 	for i := range parts {
 		p := &parts[i]
 		r.parts[i] = triedPart{id: p.ID, alone: len(p.Own()) == len(p.Ops)}
@@ -142,14 +137,10 @@ func (c *chances) excuseCrowd(r *round) {
 			c.excuses[0][excuse{sender: p.sender}] = r.epoch
 		}
 	}
-	for _, key := range r.busyKeys {
-		c.excuses[0][excuse{key: key}] = r.epoch
-	}
 }
 
 // excuse reports whether the primary has had an excuse for a part since that was made.
 func (c *chances) excuse(part *wire.Txn) bool {
 	since := func(e excuse) bool { return max(c.excuses[0][e], c.excuses[1][e]) > part.ID.Epoch }
-	return since(excuse{id: part.ID}) || since(excuse{sender: replica.Senders{}.Of(part)}) ||
-		part.IsWrite && since(excuse{key: string(part.Ops[0].Key)})
+	return since(excuse{id: part.ID}) || since(excuse{sender: replica.Senders{}.Of(part)})
 }

@@ -33,8 +33,10 @@ func (d *Docket) ChargeRates(primary wire.Peer, b *replica.Batch, publishers []*
 		if d.rates[key] == nil {
 			d.rates[key] = new(pace.Quota)
 		}
-		if part := i - len(b.Body.Writes()); part < 0 {
+		if part := i - len(b.Body.Writes()); part < 0 && b.Body.Date() == 0 {
 			d.rates[key].Charge(now, p.WritesPerSecond)
+		} else if part < 0 { // Like a part, it may come again.
+			d.rates[key].ChargePart(now, p.WritesPerSecond, b.Body.Writes()[i].AsPart())
 		} else {
 			d.rates[key].ChargePart(now, p.WritesPerSecond, &b.Body.Parts()[part])
 		}

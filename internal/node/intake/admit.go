@@ -54,9 +54,9 @@ func (in *Intake) admitAll(r *request, busy wire.Reason) {
 // admit gives a write to its shard, or refuses it. Busy is why the node as a whole takes none, if so, and
 // again says that a shard has taken this one before. It reports whether the write's bytes are still in use.
 func (in *Intake) admit(w *wire.Write, t replica.Ticket, busy wire.Reason, again bool) (taken bool) {
-	if in.session.Histories().Of(w.Key, in.session.Epoch()) != nil {
-		in.admitKept(w, t, busy, again)
-		return false // The part has its own copy.
+	history := in.session.Histories().Of(w.Key, in.session.Epoch())
+	if history != nil {
+		busy = cmp.Or(history.Objection(w.Key, in.session.Epoch()), busy)
 	}
 	s := in.shards.Route(w.Key)
 	if in.isAppeal(s, t) {
@@ -68,8 +68,12 @@ func (in *Intake) admit(w *wire.Write, t replica.Ticket, busy wire.Reason, again
 	if in.waitsForEpoch(readmission{ticket: t, write: w, again: again}, w.ID, w.Size()) {
 		return true
 	}
-	s.Admit(w, t)
-	in.count(s, 1, 1, again)
+	if history != nil {
+		s.AdmitKept(w, t, sourceOf(t) == fromBackup)
+	} else {
+		s.Admit(w, t)
+	}
+	in.count(s, 1, again)
 	in.allowance.Speed.Took(w.Size())
 	in.schedule.Took(s, w.Size())
 	return true
@@ -165,7 +169,7 @@ func (in *Intake) admitPart(p *replica.Part, busy wire.Reason, again bool) {
 	}
 	s.AdmitPart(p)
 	in.schedule.TookPart(s)
-	in.count(s, uint64(len(own)), in.weightOf(own), again)
+	in.count(s, uint64(len(own)), again)
 	work := replica.WorkOf(p.Txn)
 	for range work {
 		in.allowance.Speed.Took(size / work)

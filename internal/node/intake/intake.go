@@ -121,15 +121,13 @@ func (in *Intake) TakeTraffic(s *shards.Shard) (writes, extraWeight uint64) {
 	return t.writes, t.extraWeight
 }
 
-// count notes operations that s has taken, and that cost as much as weight plain writes.
-// Those that it has taken again are more work, but no more writes.
-func (in *Intake) count(s *shards.Shard, operations, weight uint64, again bool) {
-	in.taken += operations
-	if again {
-		operations = 0
+// count notes operations that s has taken. Those that it has taken again are more work, but no more writes.
+func (in *Intake) count(s *shards.Shard, operations uint64, again bool) {
+	if in.taken += operations; again {
+		trafficOf(s).extraWeight += operations
+	} else {
+		trafficOf(s).writes += operations
 	}
-	t := trafficOf(s)
-	t.writes, t.extraWeight = t.writes+operations, t.extraWeight+weight-operations
 }
 
 // CountHeld counts afresh what the shards hold, and what is in none of them yet.
@@ -138,7 +136,7 @@ func (in *Intake) CountHeld() {
 	a.OwnBytes, a.HeldBytes = in.earlyBytes, in.earlyBytes+in.signatures.bytes
 	var batches, requests int64
 	for _, s := range in.shards.All() {
-		size := int64(s.IntakeBytes() + s.Backlog().Bytes)
+		size := int64(s.QueuedBytes() + s.Backlog().Bytes)
 		a.HeldBytes += size
 		s.Batches(func(batch *replica.Batch) {
 			size, a.HeldBytes = size+int64(len(batch.Raw)), a.HeldBytes+batch.MemoryBytes()

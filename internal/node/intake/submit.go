@@ -73,10 +73,9 @@ func (in *Intake) OrderAppeal(from wire.Peer, part *wire.Txn, lastEpoch uint64) 
 }
 
 func requestOfAppeal(from wire.Peer, part *wire.Txn, lastEpoch uint64) (r *request) {
-	if unheard := func(int, wire.Result) {}; part.IsWrite {
-		w := part.Ops[0].Write(part.ID)
-		w.Proof = part.Proof
-		r = requestOf([]wire.Write{w}, unheard)
+	unheard := func(int, wire.Result) {}
+	if w := part.AsWrite(); w != nil {
+		r = requestOf([]wire.Write{*w}, unheard)
 	} else {
 		r = requestOfParts([]wire.Txn{*part}, unheard)
 	}

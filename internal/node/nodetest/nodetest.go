@@ -145,6 +145,7 @@ func (replicaHost) Accused(*replica.Replica)                       {}
 func (replicaHost) OldestID(uint64) uint64                         { return 0 }
 func (replicaHost) Standing(*wire.Signer, uint64) replica.Standing { return replica.InForce }
 func (h replicaHost) Histories() wire.Histories                    { return h.n.Session.Histories() }
+func (h replicaHost) JudgedLag() uint64                            { return h.n.Session.JudgedLag() }
 func (h replicaHost) BeatOf(epoch uint64) uint64                   { return h.n.Session.BeatOf(epoch) }
 
 func (h replicaHost) Decide(t replica.Ticket, result wire.Result) {

@@ -84,6 +84,10 @@ type Task struct {
 	batches  []*replica.Batch // a job reads only their bodies
 	aids     []aids.Use       // for each batch
 	offering txn.Offering
+	// void has the batches that will never take effect, and so are not applied. before is the
+	// result that its first rollback goes back to, if that is from before the task.
+	void   map[uint64]bool
+	before replica.Computed
 
 	results []replica.Computed
 	cold    bool // the shard's pages do not fit in memory
@@ -111,7 +115,7 @@ func (c *Computer) Plan(s *shards.Shard) (_ *Task, writes int) {
 		writes = ColdWrites(from.Version)
 	}
 	for _, batch := range batches {
-		writes += max(1, batch.Work())
+		writes += max(1, t.planFor(batch))
 	}
 	t.offering, t.aids = txn.Plan(c.store, s, from, batches), c.aids.Plan(s, batches)
 	return t, writes
@@ -126,7 +130,7 @@ func (c *Computer) Finish(t *Task, timed bool) {
 	}
 	for i, batch := range t.batches {
 		assert.That(t.results[i].Version.Seq() == batch.Seq, "each batch leads to the version of its own number")
-		if batch.Computed = t.results[i]; timed {
+		if batch.Computed = t.results[i]; timed && !t.void[batch.Seq] {
 			c.speed.Computed(batch.Work(), t.attests)
 		}
 	}
@@ -166,11 +170,9 @@ func (c *Computer) apply(t *Task) (err error) {
 		r := &t.results[i]
 		switch action := batch.Body.Action.(type) {
 		case *wire.Requests:
-			if len(action.Parts) == 0 {
-				err = c.applyWrites(r, &t.aids[i], version, batch.Seq, action.Writes)
-			} else {
-				err = t.offering.ApplyParts(t.results, i, version, &t.aids[i].Aids)
-			}
+			err = c.applyRequests(t, i, version, action)
+		case *wire.Rollback:
+			err = c.applyRollback(t, r, version, batch.Seq, action)
 		case *wire.Commit:
 			r.Version, err = t.offering.ApplyCommit(t.results, i, version, action)
 		case *wire.SplitOff:
@@ -190,15 +192,31 @@ func (c *Computer) apply(t *Task) (err error) {
 	return nil
 }
 
-// applyWrites computes a batch without parts.
-func (c *Computer) applyWrites(r *replica.Computed, a *aids.Use, v *store.Version, seq uint64, writes []wire.Write) (err error) {
+// applyRequests computes the i'th batch of a task, which follows v.
+func (c *Computer) applyRequests(t *Task, i int, v *store.Version, requests *wire.Requests) (err error) {
+	r, body := &t.results[i], &t.batches[i].Body
+	switch {
+	case t.void[body.Seq]:
+		return c.skip(r, v, body)
+	case requests.Date != 0:
+		err = c.applyDated(r, &t.aids[i], v, body)
+	default:
+		err = c.applyWrites(r, &t.aids[i], v, body, requests.Writes)
+	}
+	if err != nil || len(requests.Parts) == 0 {
+		return err
+	}
+	return t.offering.TryParts(t.results, i)
+}
+
+func (c *Computer) applyWrites(r *replica.Computed, a *aids.Use, v *store.Version, body *wire.Batch, writes []wire.Write) (err error) {
 	if a.Agreed != nil {
-		if r.Version, r.Applied, err = c.store.ApplyStateDiff(v, seq, writes, a.Agreed); err == nil {
+		if r.Version, r.Applied, err = c.store.ApplyStateDiff(v, body.Seq, writes, a.Agreed); err == nil {
 			r.FromDiff = true
 			return nil
 		}
 	}
-	r.Version, r.Applied, err = c.store.ApplyWith(&a.Aids, v, seq, writes, nil)
+	r.Version, r.Applied, err = c.store.ApplyWith(&a.Aids, v, body.Seq, writes, txn.Visits(body))
 	return err
 }
 
@@ -236,14 +254,18 @@ func (c *Computer) planCurveWork(work *curveWork, t *Task) error {
 	if !t.prepare {
 		t.prover.Follow()
 	}
-	before := &t.from
+	before, known := &t.from, true
 	for i := range t.results {
 		r := &t.results[i]
 		last := i == len(t.results)-1
+		if rollback := t.batches[i].Body.Rollback(); rollback != nil {
+			t.prover.RollBack(rollback.To)
+			before, known = t.resultOf(rollback.To), rollback.To <= t.fromSeq
+		}
 		if last && t.prepare {
 			work.prepare(t.prover, r, t.attests)
 		} else {
-			work.move(t.slice, before, r, i == 0)
+			work.move(t.slice, before, r, known)
 		}
 		if r.Child != nil {
 			childSlice, err := c.keys.Slice(r.Child.Version.Shard())
@@ -257,7 +279,7 @@ func (c *Computer) planCurveWork(work *curveWork, t *Task) error {
 				work.move(childSlice, nil, r.Child, false)
 			}
 		}
-		before = r
+		before, known = r, false
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ type excerpt struct {
 	taken map[batchID]*wire.Commit
 	// starts has, for each shard, the first batch that was seen of each generation.
 	starts map[uint32]map[uint64]uint64
+	// undone has the batches with such writes that a rollback has followed.
+	undone map[batchID]bool
 }
 
 // A batchID has no generation if it is a commit's, which only the sealers make.
@@ -47,10 +49,13 @@ const noPart = -1
 func (w *loggedWrite) bytes() int64 { return int64(len(w.Key)) + 512 }
 
 func newExcerpt(keys wire.KeyRange) *excerpt {
-	return &excerpt{keys: keys, seen: map[batchID]bool{}, taken: map[batchID]*wire.Commit{}, starts: map[uint32]map[uint64]uint64{}}
+	return &excerpt{
+		keys: keys, seen: map[batchID]bool{}, taken: map[batchID]*wire.Commit{}, starts: map[uint32]map[uint64]uint64{}, undone: map[batchID]bool{},
+	}
 }
 
-// add takes a batch, which again gives once more or else returns nil. A commit must come after its parts.
+// add takes a batch, which again gives once more or else returns nil. A commit must come after its parts,
+// and a rollback after what it undoes.
 func (e *excerpt) add(b *wire.Batch, again func() *wire.Batch) {
 	if commit := b.Commit(); commit != nil {
 		if _, awaited := e.taken[batchID{shard: b.Shard, seq: b.Seq}]; awaited {
@@ -63,6 +68,13 @@ func (e *excerpt) add(b *wire.Batch, again func() *wire.Batch) {
 	}
 	if start, known := e.starts[b.Shard][b.Generation]; !known || b.Seq < start {
 		e.starts[b.Shard][b.Generation] = b.Seq
+	}
+	if rollback := b.Rollback(); rollback != nil {
+		for id := range e.seen {
+			if id.shard == b.Shard && id.generation == b.Generation && rollback.To < id.seq && id.seq < b.Seq {
+				e.undone[id] = true
+			}
+		}
 	}
 	id := batchID{b.Shard, b.Seq, b.Generation}
 	if e.seen[id] {
@@ -92,6 +104,7 @@ func (e *excerpt) keep(w loggedWrite, taken map[batchID]*wire.Commit) {
 // of returns a copy of e for some of its keys.
 func (e *excerpt) of(keys wire.KeyRange) *excerpt {
 	fewer := newExcerpt(keys)
+	fewer.undone = maps.Clone(e.undone)
 	for shard, starts := range e.starts {
 		fewer.starts[shard] = maps.Clone(starts)
 	}
@@ -126,7 +139,7 @@ func (e *excerpt) mayBeSealed(w *loggedWrite) bool {
 		}
 	}
 	commit := e.taken[w.batch.commit()]
-	return w.part == noPart || commit != nil && commit.Taken.Has(w.part)
+	return !e.undone[w.batch] && (w.part == noPart || commit != nil && commit.Taken.Has(w.part))
 }
 
 // clues returns the writes up to a shard's batch seq, each shard's in order.
@@ -145,8 +158,16 @@ func (e *excerpt) clues(shard uint32, seq uint64) (clues []wire.Clue) {
 func eachWrite(b *wire.Batch, use func(w *wire.Write, part int, ifChanged bool)) {
 	switch action := b.Action.(type) {
 	case *wire.Requests:
-		for i := range action.Writes {
-			use(&action.Writes[i], noPart, false)
+		writes := action.Writes
+		if action.Date != 0 {
+			writes = action.AppendVersioned(nil)
+		}
+		for _, w := range writes {
+			ifChanged := w.Condition == wire.IfChanged
+			if ifChanged {
+				w.Condition = wire.Always
+			}
+			use(&w, noPart, ifChanged)
 		}
 		for i := range action.Parts {
 			for _, op := range action.Parts[i].Own() {

@@ -27,10 +27,11 @@ func (r *Replica) Recalls(id wire.RequestID) bool {
 }
 
 // Ordered reports whether t is a plain write of one of the batches after the base. It looks at them all.
+// A dated batch does not count, since its primary could let it miss.
 func (r *Replica) Ordered(t *wire.Txn) bool {
 	return slices.ContainsFunc(r.chain, func(b *Batch) bool {
 		writes := b.Body.Writes()
-		for i := range writes {
+		for i := 0; i < len(writes) && b.Body.Date() == 0; i++ {
 			if writes[i].ID == t.ID && writes[i].Fingerprint() == t.Fingerprint() {
 				return true
 			}

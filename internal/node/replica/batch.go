@@ -33,11 +33,13 @@ type Batch struct {
 	vetted          bool      // it has passed R17, or this node closed it
 	from            wire.Peer // who sent it; zero if it came from this node
 	attested        bool
-	linkedEpoch     uint64
-	linkedAt        time.Duration
-	waiters         []waiter
-	awaited         writeIndex // while it has waiters
-	partWaiters     []partWaiter
+	// readyIn is the newest epoch that the replica had heard of when it could first attest the batch, or zero.
+	readyIn     uint64
+	linkedEpoch uint64
+	linkedAt    time.Duration
+	waiters     []waiter
+	awaited     writeIndex // while it has waiters
+	partWaiters []partWaiter
 	// failed is what the WAL has of its Outcomes, and outcomesLogged says that this boot has seen to that.
 	failed         []uint32
 	outcomesLogged bool
@@ -93,6 +95,9 @@ const (
 	decodedOpBytes   = int64(unsafe.Sizeof(wire.Op{}) + unsafe.Sizeof(wire.Hash{}))
 )
 
+// versionBytes is about what a computed batch holds for the version of a write, which shares its value.
+const versionBytes = 160
+
 // BatchOverheadBytes is about what the smallest batch takes, with its version and its commitment.
 // With thousands of shards, most writes are a batch of their own.
 const BatchOverheadBytes = 1536
@@ -102,6 +107,9 @@ func (b *Batch) MemoryBytes() int64 {
 	bytes, parts := BatchOverheadBytes+int64(len(b.Raw))+int64(len(b.Body.Writes()))*DecodedWriteBytes, b.Body.Parts()
 	for i := range parts {
 		bytes += decodedPartBytes + int64(len(parts[i].Ops))*decodedOpBytes
+	}
+	if b.Body.Date() != 0 {
+		bytes += int64(len(b.Body.Writes())) * versionBytes
 	}
 	if len(parts) > 0 && len(b.Body.Action.(*wire.Requests).Kept) > 0 {
 		bytes += int64(len(parts)) * (decodedPartBytes + 2*decodedOpBytes) // about what the Effects take

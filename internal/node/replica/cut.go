@@ -37,12 +37,13 @@ type draft struct {
 	flat       bool               // its batches have FlatIDs
 	judged     uint64             // the oldest of its batches'
 	repeated   bool               // some write is in it twice
+	keptTwice  bool               // two of its writes are applied to one key whose history is kept
 	lastTo     lastWrites
 }
 
 // draftOf returns the draft of the chain's first n batches, which must be computed.
 func (r *Replica) draftOf(n int) *draft {
-	d, batches := &r.draft, r.chain[:n]
+	d, batches := &r.draft, InEffect(r.chain[:n])
 	done := slices.IndexFunc(batches, func(b *Batch) bool { return b.Position == d.head }) + 1
 	if d.base != r.base.Position || done == 0 {
 		*d, done = draft{base: r.base.Position, judged: wire.NoEpoch}, 0
@@ -50,7 +51,7 @@ func (r *Replica) draftOf(n int) *draft {
 	for _, b := range batches[done:] {
 		d.add(b)
 	}
-	if done < n {
+	if done < len(batches) {
 		d.table = idtable.NewTable(d.entries)
 	}
 	return d
@@ -80,7 +81,7 @@ func (d *draft) add(b *Batch) {
 		fresh[i] = idtable.Entry{ID: w.Fingerprint(), Outcome: idtable.Failed}
 		if b.Applied[i] {
 			if earlier := d.lastTo.swap(w, first+i); earlier != nil {
-				superseded = append(superseded, earlier.Fingerprint())
+				superseded, d.keptTwice = append(superseded, earlier.Fingerprint()), d.keptTwice || b.Body.Date() != 0
 			}
 			fresh[i].Outcome = idtable.Sealed
 		}

@@ -14,7 +14,7 @@ var errFalseMerge = errors.New("its records are not those of the shard that it a
 // CloseMerge ends the generation with a batch that takes over the shard which the sealers reserved.
 // The caller has checked its records. It returns nil if it cannot.
 func (r *Replica) CloseMerge(m *wire.Merge) *Batch {
-	if !r.mayExtend() || !r.reserved(m) {
+	if !r.mayExtend() || r.pendingDate() != 0 || !r.reserved(m) {
 		return nil
 	}
 	m.Repacks = true

@@ -140,8 +140,8 @@ func (r *Replica) OwnNotes() (notes [][]byte) {
 // draftLoose returns the draft of the batches from after a cut up to seq, or nil if one is missing.
 // If two generations have gone on from that cut, only the later can have been sealed.
 func (r *Replica) draftLoose(at wire.Position, seq uint64) *draft {
-	d := new(draft)
-	for ; at.Seq < seq; at = d.head {
+	var batches []*Batch
+	for at.Seq < seq {
 		var next *Batch
 		for _, b := range r.loose {
 			if b.Seq == at.Seq+1 && b.Body.Previous == at.Hash && (next == nil || b.Body.Generation > next.Body.Generation) {
@@ -151,7 +151,11 @@ func (r *Replica) draftLoose(at wire.Position, seq uint64) *draft {
 		if next == nil {
 			return nil
 		}
-		d.add(next.withOutcomes())
+		batches, at = append(batches, next), next.Position
+	}
+	d := new(draft)
+	for _, b := range InEffect(batches) {
+		d.add(b.withOutcomes())
 	}
 	d.table = idtable.NewTable(d.entries)
 	return d

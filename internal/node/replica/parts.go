@@ -19,15 +19,8 @@ const partEpochs = 4
 // HeldUntil returns an epoch up to which a primary that has been sent a part is still trying it.
 func HeldUntil(id wire.RequestID) uint64 { return id.Epoch + partEpochs }
 
-var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
-
-// GivenUp is the answer to a part that is tried no longer. The senders of plain writes know no conflicts (H1).
-func GivenUp(part *wire.Txn) wire.Result {
-	if part.IsWrite {
-		return wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded}
-	}
-	return conflict
-}
+// GivenUp is the answer to a part that is tried no longer.
+var GivenUp = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
 
 // A Part is one attempt at a part of a transaction, from its arrival until its answer.
 type Part struct {
@@ -66,9 +59,7 @@ func (p *Part) load() Load { return Load{WorkOf(p.Txn), p.Txn.Size()} }
 // partQueue has a primary's parts.
 type partQueue struct {
 	waiting []*Part
-	// waitingTo counts the writes among those, and orderedTo the writes that wait in the chain.
-	waitingTo, orderedTo keyCounts
-	pending              map[wire.Fingerprint]place // those in the chain that are waited for
+	pending map[wire.Fingerprint]place // those in the chain that are waited for
 	// backlog is the load of the first kind, and ordered that of the second.
 	backlog, ordered Load
 	turns            Turns
@@ -77,14 +68,13 @@ type partQueue struct {
 
 func (q *partQueue) add(p *Part) {
 	q.waiting, q.backlog = append(q.waiting, p), q.backlog.Plus(1, p.load())
-	q.waitingTo.add(p, 1)
 	if p.turn = q.turns.Of[p.Txn.Fingerprint()]; p.turn == Free {
 		q.freeWork += WorkOf(p.Txn)
 	}
 }
 
 func (q *partQueue) takeAll() (all []*Part) {
-	all, q.waiting, q.backlog, q.waitingTo, q.freeWork = q.waiting, nil, Load{}, keyCounts{}, 0
+	all, q.waiting, q.backlog, q.freeWork = q.waiting, nil, Load{}, 0
 	return all
 }
 
@@ -94,7 +84,6 @@ func (q *partQueue) joins(p *Part) bool {
 	if ok {
 		at.batch.partWaiters = append(at.batch.partWaiters, partWaiter{at.index, p})
 		q.ordered = q.ordered.Plus(1, p.load())
-		q.orderedTo.add(p, 1)
 	}
 	return ok
 }
@@ -112,7 +101,7 @@ func (r *Replica) AdmitPart(p *Part) {
 		p.LastEpoch = 0
 	}
 	if p.LastEpoch != 0 && r.epoch >= p.LastEpoch {
-		r.host.Decide(p.Ticket, GivenUp(p.Txn))
+		r.host.Decide(p.Ticket, GivenUp)
 		return
 	}
 	if idEpoch := p.Txn.ID.Epoch; idEpoch < r.ids.from && idEpoch >= r.host.OldestID(r.epoch) {
@@ -175,7 +164,6 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 			proofs.Add(&p.Txn.Proof)
 		}
 	}
-	requests.Kept = r.host.Histories().KeptFor(requests.Parts, r.epoch)
 	requests.Provisional = len(requests.Parts) > 0
 	return size
 }
@@ -210,7 +198,7 @@ func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 			r.host.Decide(w.Ticket, result)
 		} else if doomed.Has(w.index) {
 			// Its condition has failed in another shard, and here it would only block its keys.
-			r.host.Decide(w.Ticket, GivenUp(w.Txn))
+			r.host.Decide(w.Ticket, GivenUp)
 		} else {
 			r.retry(w.Part, b, favoured.Of(w.index))
 		}
@@ -246,7 +234,6 @@ func (r *Replica) answerParts(b *Batch, f func(partWaiter) (done bool)) {
 		if done {
 			delete(r.parts.pending, w.Txn.Fingerprint())
 			r.parts.ordered = r.parts.ordered.Plus(-1, w.load())
-			r.parts.orderedTo.add(w.Part, -1)
 		}
 		return done
 	})

@@ -223,7 +223,7 @@ func TestT9EachPartIsAnsweredOrTriedAgain(t *testing.T) {
 	failed := wire.Result{Outcome: wire.Refused, Reason: wire.ConditionFailed, Epoch: 1}
 	b.want(0, sealed)
 	b.want(1, failed)
-	b.want(3, conflict)
+	b.want(3, GivenUp)
 	if got := b.readmit(); !slices.Equal(got, []uint32{2}) || !b.Holds() {
 		t.Fatalf("readmitted %v", got)
 	}
@@ -246,7 +246,7 @@ func TestT9EachPartIsAnsweredOrTriedAgain(t *testing.T) {
 		b.take(b.mainRound())
 		b.hear()
 	}
-	b.want(2, conflict)
+	b.want(2, GivenUp)
 }
 
 func TestT9ABatchThatMissesItsEpochKeepsOnlyItsFailedParts(t *testing.T) {

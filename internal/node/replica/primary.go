@@ -20,9 +20,6 @@ const (
 	maxChain = 64
 	// batchHeaderBytes is room for what a batch holds besides its writes.
 	batchHeaderBytes = 96
-	// An empty queue with room for more than keptWrites is let go, or every
-	// shard that was ever busy would keep that room.
-	keptWrites = 128
 	// prefetchAhead is how many writes take about as long as a wait for memory.
 	prefetchAhead = 3
 )
@@ -40,11 +37,6 @@ type Ticket struct {
 	Index   uint32
 }
 
-type queued struct {
-	write  *wire.Write
-	ticket Ticket
-}
-
 // A waiter awaits the outcome of the write at index in a batch.
 type waiter struct {
 	index  int
@@ -57,12 +49,15 @@ type place struct {
 }
 
 // Admit queues a valid write for the next batch.
-func (r *Replica) Admit(w *wire.Write, t Ticket) {
-	if len(r.intake) == cap(r.intake) { // Growing by quarters would copy it five times.
-		r.intake = slices.Grow(r.intake, len(r.intake)+1)
+func (r *Replica) Admit(w *wire.Write, t Ticket) { r.plain.add(queued{write: w, ticket: t}) }
+
+// AdmitKept is Admit for a write whose history is kept. One that a backup has passed on goes first (R21).
+func (r *Replica) AdmitKept(w *wire.Write, t Ticket, appealed bool) {
+	if q := (queued{w, t, appealed}); appealed {
+		r.kept.addFirst([]queued{q})
+	} else {
+		r.kept.add(q)
 	}
-	r.intake = append(r.intake, queued{w, t})
-	r.intakeBytes += w.Size()
 }
 
 // Lags reports whether some batch is from before the newest epoch. Unlike Waited it reads no clock.
@@ -70,14 +65,15 @@ func (r *Replica) Lags() bool {
 	return slices.ContainsFunc(r.chain, func(b *Batch) bool { return b.linkedEpoch != r.epoch })
 }
 
-// IntakeBytes returns the size of the writes that wait for a batch.
-func (r *Replica) IntakeBytes() int { return r.intakeBytes }
+// IntakeBytes returns the size of the writes that wait for a batch of this epoch.
+func (r *Replica) IntakeBytes() int { return r.plain.bytes + r.kept.bytes }
+
+// QueuedBytes adds those that have been put off until the next.
+func (r *Replica) QueuedBytes() int { return r.IntakeBytes() + r.plain.laterBytes + r.kept.laterBytes }
 
 // Evict hands every write and part that waits for a batch back to the Host.
 func (r *Replica) Evict() {
-	intake := r.intake
-	r.intake, r.intakeBytes = nil, 0
-	for _, q := range intake {
+	for _, q := range slices.Concat(r.plain.takeAll(), r.kept.takeAll()) {
 		r.host.Readmit(q.ticket, q.write)
 	}
 	for _, p := range r.parts.takeAll() {
@@ -86,55 +82,62 @@ func (r *Replica) Evict() {
 }
 
 func (r *Replica) mayExtend() bool {
-	return r.Leads() && r.Holds() && len(r.chain) < maxChain && !r.ended(r.Head()) && !r.Offering()
+	return r.Leads() && r.Holds() && len(r.chain) < maxChain && !r.ended(r.Head()) && !r.Offering() && r.firstMissed() == nil
 }
 
 // MayClose reports whether Close would do anything about what waits. It does not until the batch
 // before is computed, so batches grow, and cost less for each write, when the node is busy.
 func (r *Replica) MayClose() bool { return r.mayExtend() && r.Head().computed() }
 
-// Close orders the queued writes into a batch, and after them queued parts until those
+// Close orders the queued writes of one kind into a batch, and after them queued parts until those
 // make partWork, by WorkOf. It returns the batch, or nil if there is none yet.
 func (r *Replica) Close(partWork int) *Batch {
 	withParts := partWork > 0 && len(r.parts.waiting) > 0
-	if len(r.intake) == 0 && !withParts || !r.MayClose() {
+	if r.IntakeBytes() == 0 && !withParts || !r.MayClose() {
 		return nil
 	}
 	requests, proofs := new(wire.Requests), new(wire.ProofMeter)
 	b := &Batch{Body: wire.Batch{Action: requests}}
-	size := r.closeWrites(b, requests, proofs)
+	var size int
+	if requests.Date, withParts = r.nextDate(withParts); requests.Date != 0 {
+		size = r.closeKept(b, proofs)
+	} else {
+		size = r.closePlain(b, proofs)
+	}
 	if withParts {
 		size += r.closeParts(b, requests, proofs, partWork)
 	}
 	if b.Requests() == 0 {
 		return nil
 	}
-	b.Evidence.ProofBytes = proofs.Bytes
+	requests.Kept, b.Evidence.ProofBytes = r.host.Histories().KeptFor(requests, r.epoch), proofs.Bytes
 	return r.extend(b, size)
 }
 
-// closeWrites moves the first of the queued writes into b.
-func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter) (size int) {
-	b.awaited = newWriteIndex(len(r.intake))
-	requests.Writes, b.waiters = make([]wire.Write, 0, len(r.intake)), make([]waiter, 0, len(r.intake))
-	taken, held, oldest := 0, 0, r.host.OldestID(r.epoch)
-	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
-		w, t := r.intake[taken].write, r.intake[taken].ticket
+// closeWrites moves the first writes of a queue into b. Unless takes is nil, it has the last word on each, and
+// must see to those that it does not take. It returns the size of b's writes, and how many it has looked at.
+func (r *Replica) closeWrites(b *Batch, q *writeQueue, proofs *wire.ProofMeter, takes func(queued) bool) (size, taken int) {
+	requests, waiting := b.Body.Action.(*wire.Requests), q.waiting
+	b.awaited = newWriteIndex(len(waiting))
+	requests.Writes, b.waiters = make([]wire.Write, 0, len(waiting)), make([]waiter, 0, len(waiting))
+	held, oldest := 0, r.host.OldestID(r.epoch)
+	for ; taken < len(waiting) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
+		w, t := waiting[taken].write, waiting[taken].ticket
 		// The writes lie scattered over their publishers' messages. The batch is encoded from them next.
-		prefetch.Value(r.intake[min(taken+prefetchAhead, len(r.intake)-1)].write)
+		prefetch.Value(waiting[min(taken+prefetchAhead, len(waiting)-1)].write)
 		prefetch.Slice(w.Key)
 		prefetch.Slice(w.Value)
 		prefetch.Slice(w.Proof.Path)
-		r.intakeBytes -= w.Size()
+		q.bytes -= w.Size()
 		id := w.Fingerprint()
 		if b.await(id, t) || slices.ContainsFunc(r.chain, func(b *Batch) bool { return b.await(id, t) }) {
 			continue
 		}
-		switch r.screen(id, w.ID.Epoch, oldest, &w.Proof, t) {
-		case heldBack:
-			r.intake[held], held = r.intake[taken], held+1
-			r.intakeBytes += w.Size()
-		case accepted:
+		switch verdict := r.screen(id, w.ID.Epoch, oldest, &w.Proof, t); {
+		case verdict == heldBack:
+			waiting[held], held = waiting[taken], held+1
+			q.bytes += w.Size()
+		case verdict == accepted && (takes == nil || takes(waiting[taken])):
 			b.waiters = append(b.waiters, waiter{len(requests.Writes), t})
 			requests.Writes = append(requests.Writes, *w)
 			b.awaited.add(requests.Writes)
@@ -142,12 +145,8 @@ func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.Pr
 			proofs.Add(&w.Proof)
 		}
 	}
-	rest := held + copy(r.intake[held:], r.intake[taken:])
-	clear(r.intake[rest:])
-	if r.intake = r.intake[:rest]; rest == 0 && cap(r.intake) > keptWrites {
-		r.intake = nil
-	}
-	return size
+	q.remove(held, taken)
+	return size, taken
 }
 
 // A screening is what a primary does with a request that is in none of its unsealed batches.
@@ -191,7 +190,7 @@ func (r *Replica) screen(id wire.Fingerprint, idEpoch, oldest uint64, proof *wir
 // CloseSplit ends the generation with a batch that gives the keys from at
 // upward to the shard that the sealers reserved. It returns nil if it cannot.
 func (r *Replica) CloseSplit(at []byte) *Batch {
-	if r.state.SplitTo == 0 || !r.mayExtend() || !r.state.Covers(at) || string(at) == string(r.state.Lo) {
+	if r.state.SplitTo == 0 || !r.mayExtend() || r.pendingDate() != 0 || !r.state.Covers(at) || string(at) == string(r.state.Lo) {
 		return nil
 	}
 	split := &wire.SplitOff{To: r.state.SplitTo, At: at, FirstSeq: r.state.SplitFirstSeq, Repacks: true}

@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type Host interface {
 	OldestID(judged uint64) uint64
 	// BeatOf returns the beat of an epoch that the replica has heard of.
 	BeatOf(epoch uint64) uint64
+	// JudgedLag returns by how many epochs a batch's judged epoch may now be older than the newest (R17).
+	JudgedLag() uint64
 	// Standing returns what the writes of a signer are worth, in such a batch.
 	Standing(s *wire.Signer, judged uint64) Standing
 	// Histories returns the closed and kept prefixes, as of the newest epoch.
@@ -81,8 +84,11 @@ type Replica struct {
 	// generation, or one seq would name two batches.
 	led, abdicated uint64
 
-	intake      []queued
-	intakeBytes int
+	// plain and kept have the writes that wait for a batch. The history of the second kind is kept.
+	plain, kept writeQueue
+	resumedIn   uint64 // the epoch of the last Resume
+	dating      dating
+	keys        keyTurns
 	parts       partQueue
 }
 
@@ -217,11 +223,19 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 	if len(r.chain) == 0 || !r.Holds() || !r.Member() {
 		return to
 	}
+	r.vetDates()
+	var date uint64 // of the batches so far
 	for i, b := range r.chain {
-		if !b.Durable || !b.computed() || b.FromDiff {
+		if !b.Durable || !b.computed() {
 			break
 		}
-		if b.attested {
+		if r.rolledBack(b) {
+			continue
+		}
+		if b.readyIn = cmp.Or(b.readyIn, r.epoch); b.FromDiff || !r.keepsDate(b, date) {
+			break
+		}
+		if date = b.Body.Date(); b.attested {
 			continue
 		}
 		d := r.draftOf(i + 1)
@@ -231,7 +245,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		b.attested = true
 		a := wire.Attestation{
 			Shard: r.Shard(), Generation: b.Body.Generation,
-			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.table.Hash(),
+			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.table.Hash(), Date: date,
 			Offers: r.offersOf(b), Merges: b.Body.Merge() != nil,
 		}
 		if split := b.Body.Split(); split != nil {
@@ -245,7 +259,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 // FirstFromDiff returns the first unsealed batch that was applied from a state diff, or nil.
 func (r *Replica) FirstFromDiff() *Batch {
 	for _, b := range r.chain {
-		if b.FromDiff && b.Seq > r.state.Cut.Seq {
+		if b.FromDiff && b.Seq > r.state.Cut.Seq && !r.Void(b) {
 			return b
 		}
 	}
@@ -273,10 +287,10 @@ func (r *Replica) Reattest() {
 }
 
 // Waited returns for how many epochs, and how long, the oldest batch that
-// could be sealed has not been.
+// could be sealed has not been. A dated one cannot be before its date.
 func (r *Replica) Waited() (epochs uint64, elapsed time.Duration) {
 	for _, b := range r.chain {
-		if r.linked && b.Seq > r.state.Cut.Seq {
+		if r.linked && b.Seq > r.state.Cut.Seq && b.Body.Date() <= r.epoch && !r.rolledBack(b) {
 			return r.epoch - b.linkedEpoch, r.host.Now() - b.linkedAt
 		}
 	}

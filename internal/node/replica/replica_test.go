@@ -46,6 +46,7 @@ func newBench(t testing.TB, self wire.Peer) *bench {
 
 func (b *bench) Now() time.Duration                     { return time.Second + b.passed }
 func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
+func (b *bench) JudgedLag() uint64                      { return 8 }
 func (b *bench) BeatOf(epoch uint64) uint64             { return epoch }
 func (b *bench) Histories() wire.Histories              { return b.histories }
 func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }
@@ -356,12 +357,12 @@ func TestASplitOutlastsASealOfTheBatchBeforeIt(t *testing.T) {
 
 func TestABurstOfWritesLeavesNoLargeQueues(t *testing.T) {
 	b := newBench(t, 1)
-	for id := range byte(keptWrites + 1) {
+	for id := range byte(idleWrites + 1) {
 		b.put(uint32(id), id, string([]byte{id}))
 	}
-	b.advance(b.batch(keptWrites + 1).Position)
-	if b.hear(); len(b.results) <= keptWrites || cap(b.intake) > 0 {
-		t.Errorf("after %d answers it keeps room for %d writes", len(b.results), cap(b.intake))
+	b.advance(b.batch(idleWrites + 1).Position)
+	if b.hear(); len(b.results) <= idleWrites || cap(b.plain.waiting) > 0 {
+		t.Errorf("after %d answers it keeps room for %d writes", len(b.results), cap(b.plain.waiting))
 	}
 }
 

@@ -139,6 +139,8 @@ func (r *Replica) Retire() (*Retirement, error) {
 	batches := r.chain[:1]
 	if exact {
 		batches = r.chain[:mark.Seq-r.base.Seq]
+	} else if rollback := r.rollbackOf(r.chain[0]); rollback != nil {
+		batches = r.chain[:rollback.Seq-r.base.Seq] // The store could not go back.
 	} else if len(r.chain) > 1 && r.chain[1].Body.Commit() != nil {
 		batches = r.chain[:2] // The store keeps no parts, so a commit batch could not be applied to it.
 	}
@@ -199,7 +201,8 @@ func versionEdit(b *Batch, ids *IDs, epoch uint64, note []byte) store.VersionEdi
 func (r *Replica) decide(batches []*Batch, epoch uint64) *cutIDs {
 	cut := r.draftOf(len(batches)).sealedIn(epoch)
 	r.draft = draft{}
-	for _, b := range batches {
+	for _, b := range InEffect(batches) {
+		r.madeDate(b)
 		b.answer(func(w waiter) {
 			r.host.Decide(w.ticket, resultOf(cut.attested.Entries().Find(b.Body.Writes()[w.index].Fingerprint()), epoch))
 		})

@@ -59,7 +59,7 @@ func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, fr
 			Work: uint16(WorkOf(p.Txn)), Places: uint16(1 + p.Txn.Size()/(MaxBatchBytes/wire.MaxParts)),
 		}
 		w.Here, w.Total = p.Txn.Signed()
-		if turn := r.parts.turns.Of[w.Fingerprint]; turn == Free && !r.crowdedOut(p) {
+		if turn := r.parts.turns.Of[w.Fingerprint]; turn == Free && !r.parts.turns.Full {
 			w.InRound, freeWork = freeWork > 0, freeWork-int(w.Work)
 		} else {
 			w.InRound = turn == Called
@@ -72,8 +72,8 @@ func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, fr
 // Senders keeps the hashes of publishers' certificates.
 type Senders map[string]uint64
 
-// Of returns the same on all nodes. A publisher is one sender for its large parts, one for its writes under kept
-// prefixes, and one for the rest. Otherwise those that wait in vain for a dead shard would keep all others out.
+// Of returns the same on all nodes. A publisher is one sender for its large parts, and one for the
+// rest. Otherwise those that wait in vain for a dead shard would keep all others out.
 func (s Senders) Of(part *wire.Txn) uint64 { return s.OfSigned(part, part.Proof.Group.Signer) }
 
 // OfSigned is Of for a part that has been parted from its proof.
@@ -85,11 +85,8 @@ func (s Senders) OfSigned(part *wire.Txn, by *wire.Signer) uint64 {
 		sender = binary.BigEndian.Uint64(sum[:])
 		s[string(certificate)] = sender
 	}
-	switch {
-	case part.IsWrite:
+	if part.IsLarge() {
 		return sender + 1
-	case part.IsLarge():
-		return sender + 2
 	}
 	return sender
 }
@@ -101,14 +98,21 @@ func (r *Replica) sitsOut(p *Part) bool {
 	case p.PassedBy != 0, p.turn == Called:
 		return false
 	case p.turn == Free:
-		return r.crowdedOut(p)
+		return r.parts.turns.Full
 	case p.turn == Incomplete:
 		p.LastEpoch = cmp.Or(p.LastEpoch, r.epoch+partEpochs-incompleteEpochs)
 	}
 	return true
 }
 
-func (r *Replica) crowdedOut(free *Part) bool { return r.parts.turns.Full && !free.Txn.IsWrite }
+// Crowded reports whether a batch has so many parts that its primary may have had no room for others.
+func Crowded(parts []wire.Txn) bool {
+	size := 0
+	for i := range parts {
+		size += parts[i].Size()
+	}
+	return len(parts) >= wire.MaxParts/2 || size >= MaxBatchBytes
+}
 
 // A share is how much of a batch's room for parts some of them take.
 type share struct {
@@ -149,7 +153,7 @@ func choose(parts []*Part, work int) (chosen []bool) {
 // cannot go on blocking each other. Those that are known to be whole come before those that may not be, which would take
 // down all the offers that need them, and keep their keys from others. Among either, new parts come last, as they arrived.
 func comparePriority(a, b *Part) int {
-	c := cmp.Or(cmp.Compare(b.rank, a.rank), trueFirst(a.first, b.first), trueFirst(a.whole(), b.whole()), trueFirst(a.seen, b.seen))
+	c := cmp.Or(cmp.Compare(b.rank, a.rank), trueFirst(a.first, b.first), trueFirst(a.turn == Called, b.turn == Called), trueFirst(a.seen, b.seen))
 	if c != 0 || !a.seen {
 		return c
 	}
@@ -169,6 +173,3 @@ func trueFirst(a, b bool) int {
 	}
 	return 1
 }
-
-// whole reports whether p is known to lack no partner.
-func (p *Part) whole() bool { return p.turn == Called || p.Txn.IsWrite }

@@ -74,6 +74,10 @@ func (r *Replica) fits(b *Batch) bool {
 		r.Accuse(b.from, b.Seq, errOutOfRange)
 		return false
 	}
+	if b.Body.Rollback() != nil && !r.mayRollBack(b) {
+		r.Accuse(b.from, b.Seq, errFalseRollback)
+		return false
+	}
 	// The primary may have heard of the reservation first.
 	if merge := b.Body.Merge(); merge != nil {
 		return r.reserved(merge)
@@ -110,6 +114,8 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 		return true, errFlatIDs
 	case d.repeated:
 		return true, errReplay
+	case d.keptTwice:
+		return true, errKeptTwice
 	case r.forges(b):
 		return true, errFalseMerge
 	}
@@ -154,5 +160,7 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 // Stale reports whether an unsealed batch was judged more than lag epochs ago. The
 // sealers will not take it, so only a new generation lets the shard go on.
 func (r *Replica) Stale(lag uint64) bool {
-	return r.linked && slices.ContainsFunc(r.After(r.state.Cut.Seq), func(b *Batch) bool { return b.Body.Judged < r.epoch-min(r.epoch, lag) })
+	return r.linked && slices.ContainsFunc(r.After(r.state.Cut.Seq), func(b *Batch) bool {
+		return b.Body.Judged < r.epoch-min(r.epoch, lag) && !r.rolledBack(b)
+	})
 }

@@ -83,6 +83,12 @@ func readyToMerge(s *shards.Shard) bool {
 	return planOf(s).merge.checked != nil && s.Lack == wire.NoReason
 }
 
+// Imminent reports whether s is to split or merge as soon as it has closed its last writes. No dated batch can be among those (H7).
+func (p *Plans) Imminent(s *shards.Shard) bool {
+	plan := planOf(s)
+	return plan.split.due && p.readyToSplit(s) || plan.merge.due && readyToMerge(s)
+}
+
 // Close closes the batch that splits or merges s, if that is due and can be done, and passes it to send.
 func (p *Plans) Close(s *shards.Shard, send func(*shards.Shard, *replica.Batch)) {
 	plan := planOf(s)

@@ -118,9 +118,19 @@ func (sc *Schedule) closeSoon(s *shards.Shard, main bool) {
 // CloseBatches closes what is due on a shard that this node leads.
 func (sc *Schedule) CloseBatches(s *shards.Shard) {
 	assert.That(s.Leads(), "only a primary closes batches (R8)")
+	rollback, resumedBytes := s.Resume()
+	if rollback != nil {
+		sc.feed(s, rollback)
+	}
 	if s.Lapse(); !s.Quorum {
 		s.Evict()
 		return
+	}
+	if resumedBytes > 0 {
+		sc.Took(s, resumedBytes)
+	}
+	if sc.reshapes.Imminent(s) {
+		s.PutOffKept()
 	}
 	p, closed := placeOf(s), false
 	if partWork, now := sc.parts.Next(s); p.due || now {

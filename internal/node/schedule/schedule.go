@@ -31,6 +31,7 @@ type Parts interface {
 // Reshapes has the batches that split and merge shards. See reshape.Plans.
 type Reshapes interface {
 	Prepare(s *shards.Shard, phase pace.Phase) (closing bool)
+	Imminent(s *shards.Shard) bool
 	Sample(s *shards.Shard, v *store.Version, batch *replica.Batch)
 	Close(s *shards.Shard, send func(*shards.Shard, *replica.Batch))
 }

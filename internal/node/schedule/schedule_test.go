@@ -23,6 +23,7 @@ func (plain) Closed(*shards.Shard, *replica.Batch)                     {}
 func (plain) ReportBacklog()                                           {}
 func (plain) Halves() bool                                             { return false }
 func (plain) Prepare(*shards.Shard, pace.Phase) bool                   { return false }
+func (plain) Imminent(*shards.Shard) bool                              { return false }
 func (plain) Sample(*shards.Shard, *store.Version, *replica.Batch)     {}
 func (plain) Close(*shards.Shard, func(*shards.Shard, *replica.Batch)) {}
 

@@ -48,7 +48,7 @@ func Plan(store *store.Store, s *shards.Shard, from *replica.Batch, batches []*r
 	}
 	cutSeq := last.Body.Action.(*wire.Requests).CutSeq
 	o.wanted = cutSeq >= s.Base().Seq
-	for _, b := range s.After(cutSeq) {
+	for _, b := range replica.InEffect(s.After(cutSeq)) {
 		if b.Seq <= from.Seq {
 			o.earlier = append(o.earlier, offers.Plain{Writes: b.Body.Writes(), Applied: b.Applied})
 		}
@@ -56,20 +56,24 @@ func Plan(store *store.Store, s *shards.Shard, from *replica.Batch, batches []*r
 	return o
 }
 
-// ApplyParts computes the i'th batch, which has parts and follows v.
-func (o *Offering) ApplyParts(results []replica.Computed, i int, v *store.Version, aids *store.Aids) (err error) {
+// Visits returns the parts of a batch whose pages are split or merged with its plain writes, as they were until format 5.
+func Visits(body *wire.Batch) []wire.Txn {
+	if requests := body.Action.(*wire.Requests); requests.Provisional || len(requests.Parts) == 0 {
+		return nil
+	}
+	return widest(body)
+}
+
+// widest gives every write of the parts a version, since that may fall on another page than its key.
+func widest(body *wire.Batch) []wire.Txn {
+	return withVersions(body, func(*wire.Op) bool { return true })
+}
+
+// TryParts completes the result of the i'th batch, which has parts, and whose plain writes have been applied.
+func (o *Offering) TryParts(results []replica.Computed, i int) error {
 	r, batch := &results[i], o.batches[i]
 	requests := batch.Body.Action.(*wire.Requests)
-	// A version may fall on another page than its key.
-	widest := withVersions(&batch.Body, func(*wire.Op) bool { return true })
-	visits := widest
-	if requests.Provisional {
-		visits = nil
-	}
-	if r.Version, r.Applied, err = o.store.ApplyWith(aids, v, batch.Seq, requests.Writes, visits); err != nil {
-		return err
-	}
-	trial, err := o.store.Try(r.Version, widest)
+	trial, err := o.store.Try(r.Version, widest(&batch.Body))
 	if err != nil {
 		return err
 	}
@@ -78,9 +82,9 @@ func (o *Offering) ApplyParts(results []replica.Computed, i int, v *store.Versio
 		return nil
 	}
 	cut := slices.Clip(o.earlier)
-	for k, b := range o.batches {
+	for _, b := range replica.InEffect(o.batches) {
 		if b.Seq > requests.CutSeq {
-			cut = append(cut, offers.Plain{Writes: b.Body.Writes(), Applied: results[k].Applied})
+			cut = append(cut, offers.Plain{Writes: b.Body.Writes(), Applied: results[b.Seq-o.batches[0].Seq].Applied})
 		}
 	}
 	if !requests.Provisional {

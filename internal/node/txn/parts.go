@@ -74,6 +74,9 @@ func (f *Flow) Next(s *shards.Shard) (work int, now bool) {
 		f.shards.Touch(s) // Those of the last batch are on their way back.
 		return 0, false
 	}
+	if s.PlainGoesFirst() {
+		return 0, true
+	}
 	// Others' plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
 	if t := partsOf(s); !early && !t.yielded && s.IntakeBytes() > 0 && f.rounds.Cramped() {
 		t.yielded = true

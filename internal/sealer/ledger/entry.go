@@ -204,6 +204,7 @@ type Cut struct {
 	Merges bool      // as in wire.Attestation
 	IDs    wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
 	Judged uint64    // as in wire.Attestation
+	Date   uint64    // as in wire.Attestation
 
 	// Second, unless nil, is sealed in its place if all such cuts of the Seal fit (T6).
 	Second *Outcome

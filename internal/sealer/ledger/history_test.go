@@ -52,6 +52,18 @@ func TestH4APrefixIsKeptOnlyAfterItHasStayedClosed(t *testing.T) {
 	}
 }
 
+func TestH1ADatedCutIsSealedOnlyAtItsDate(t *testing.T) {
+	for date, want := range map[uint64]bool{0: true, 1: false, 2: true, 3: false} {
+		l := started(t)
+		state(t, l, Seal{})
+		cut := nextCut(l)
+		cut.Date, cut.Judged = date, l.Epoch
+		if state(t, l, Seal{Cuts: []Cut{cut}}); l.Epoch != 2 || (l.Shard(cut.Shard).Cut == cut.Head) != want {
+			t.Errorf("with the date %d, epoch %d has the cut %v", date, l.Epoch, l.Shard(cut.Shard).Cut)
+		}
+	}
+}
+
 func TestH3NoShardStartsBetweenAKeyAndItsNextVersion(t *testing.T) {
 	for at, fits := range map[string]bool{
 		"g": true, string(kept.UpTo([]byte("g"), 0, 2)): true, "g\x00": false, string(kept.Stamp{Epoch: 3, Deleted: true}.Of([]byte("g"))): false,

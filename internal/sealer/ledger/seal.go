@@ -97,13 +97,13 @@ func (l *Ledger) countSeal(interim bool) {
 	l.Interims = l.Interims.From(l.Interims.Back(l.Epoch, max(l.WindowEpochs, MinInterimSpan)))
 }
 
-// fits applies R2 and S2 to a cut.
+// fits applies R2, S2 and H1 to a cut.
 func (l *Ledger) fits(s *Shard, cut *Cut) bool {
 	if cut.Generation != s.Generation || cut.BaseSeq != s.Cut.Seq || cut.Head.Seq <= s.Cut.Seq || len(cut.Top) != len(s.Top) ||
 		!l.twoMembers(s, cut.Primary, cut.Backup) || cut.Primary.Node != s.Primary || l.Node(s.Primary).Boot != s.PrimaryBoot {
 		return false
 	}
-	if s.Absorbed() || cut.Judged < l.judgedFrom || cut.Merges && !l.mergeStands(s) {
+	if s.Absorbed() || cut.Judged < l.judgedFrom || cut.Date != 0 && cut.Date != l.Epoch || cut.Merges && !l.mergeStands(s) {
 		return false
 	}
 	split := cut.Split

@@ -71,6 +71,7 @@ func (e *Seal) walkStating(c *codec.C) {
 	c.Bool(&e.HasOldSteps)
 	for i := range e.Cuts {
 		codec.Uint(c, &e.Cuts[i].Judged)
+		codec.Uint(c, &e.Cuts[i].Date)
 	}
 }
 

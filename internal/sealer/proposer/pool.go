@@ -68,7 +68,7 @@ func (p *pool) reject(c *candidate) { c.verdict, p.shards[c.Shard].seen = bad, f
 // live reports whether c can be sealed now or after entries not yet applied here.
 func (c *candidate) live(s *ledger.State, shard *ledger.Shard) bool {
 	return c.Generation >= shard.Generation && c.Base.Seq >= shard.Cut.Seq && c.Head.Seq > c.Base.Seq && s.Epoch <= c.until &&
-		s.IsCurrent(c.by) && slices.Contains(shard.Members, c.by.Node)
+		(c.Date == 0 || c.Date > s.Epoch) && s.IsCurrent(c.by) && slices.Contains(shard.Members, c.by.Node)
 }
 
 // fits reports whether c continues the shard's sealed cut.
@@ -79,7 +79,7 @@ func (c *candidate) fits(shard *ledger.Shard) bool {
 // agrees reports whether two candidates name the same state.
 func (c *candidate) agrees(d *candidate) bool {
 	if c.Head != d.Head || c.Generation != d.Generation || c.Base != d.Base || c.Data != d.Data ||
-		c.Judged != d.Judged || c.IDs != d.IDs || c.Merges != d.Merges || (c.Split == nil) != (d.Split == nil) {
+		c.Judged != d.Judged || c.Date != d.Date || c.IDs != d.IDs || c.Merges != d.Merges || (c.Split == nil) != (d.Split == nil) {
 		return false
 	}
 	return c.Split == nil || c.Split.Child == d.Split.Child && bytes.Equal(c.Split.At, d.Split.At) && c.Split.Data == d.Split.Data
@@ -126,14 +126,14 @@ func (p *pool) prune(s *ledger.State, shard *ledger.Shard) []*candidate {
 }
 
 // best returns the highest candidate of the primary that another member agrees with,
-// and that member's. It passes over bad candidates, and over unchecked ones if asked.
+// and that member's. It passes over bad candidates, those with a later date, and over unchecked ones if asked.
 func (p *pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (primary, backup *candidate) {
 	if !shard.InRoot() {
 		return nil, nil // Its candidates are pruned when the number has a shard again.
 	}
 	candidates := p.prune(s, shard)
 	for _, c := range slices.Backward(candidates) {
-		if c.by.Node != shard.Primary || !c.fits(shard) || len(c.Terms) == 0 || c.verdict == bad ||
+		if c.by.Node != shard.Primary || !c.fits(shard) || c.Date > s.Epoch+1 || len(c.Terms) == 0 || c.verdict == bad ||
 			checkedOnly && c.verdict != good || primary != nil && c.Head.Seq <= primary.Head.Seq {
 			continue
 		}
@@ -175,7 +175,7 @@ func (p *pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 		assert.That(c.verdict == good, "only a candidate whose terms were checked is sealed")
 		cut := ledger.Cut{
 			Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
-			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Judged: c.Judged, Merges: c.Merges,
+			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Judged: c.Judged, Date: c.Date, Merges: c.Merges,
 		}
 		if c.Split != nil {
 			cut.Split = &ledger.Split{Child: c.Split.Child, At: c.Split.At, Sums: sums(&c.Split.Commitment)}

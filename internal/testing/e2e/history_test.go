@@ -62,6 +62,47 @@ func TestHistory(t *testing.T) {
 	sh.last(t, 0, "audit", "--full").want(t, "ok", true)
 }
 
+func TestKeptWritesWithoutAQuorumAreRefusedAsSoonAsPlainOnes(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 }) // A spare node would get a copy at once.
+	shell{config: c.ConfigPath()}.last(t, 0, "keep-history", "keys/")
+	publisher := Open(t, c.ConfigPath())
+	write := func(prefix string) (results []client.Result) {
+		writes := make([]client.Write, 5000)
+		for i := range writes {
+			writes[i] = client.Write{Key: fmt.Appendf(nil, "%s%d", prefix, i), Value: []byte("v")}
+		}
+		results, err := publisher.Write(t.Context(), writes...)
+		if err != nil {
+			t.Error(err)
+		}
+		return results
+	}
+	if got := write("keys/before/"); got[len(got)-1].Outcome != client.Sealed {
+		t.Fatalf("got %+v", got[len(got)-1])
+	}
+	_, holders := c.Holders(t, []byte("keys/"))
+	holders[1].Kill()
+	holders[2].Kill()
+
+	// A refusal is proven one batch's life after the last deadline. That counts beats, so a slow machine does not matter.
+	var both sync.WaitGroup
+	var deadlines [2]uint64
+	for i, prefix := range []string{"keys/after/", "keysake/"} {
+		both.Go(func() {
+			for _, r := range write(prefix) {
+				if deadlines[i] = max(deadlines[i], r.ID.Deadline); r.Outcome != client.Refused {
+					t.Errorf("a write under %s got %+v", prefix, r)
+					return
+				}
+			}
+		})
+	}
+	if both.Wait(); deadlines[0] > deadlines[1]+holders[0].Folder.Settings.JudgedLag()/2 {
+		t.Errorf("kept writes were signed until beat %d, and plain ones until %d", deadlines[0], deadlines[1])
+	}
+}
+
 func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 	owner := shell{config: filepath.Join(c.RegistryDir(), registry.ReaderFile)}
 	receipt := filepath.Join(t.TempDir(), "receipt")

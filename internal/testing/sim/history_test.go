@@ -18,8 +18,14 @@ func TestHistorySeeds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			l := randomLayout(seed)
+			if seed%3 == 1 {
+				l.memoryBytes = noRoomBytes // Its backups get aids.
+			}
 			l.prelude = func(c *cluster) {
 				c.forgeVersions()
+				if seed%2 == 0 {
+					c.spoilDates()
+				}
 				prefixes := pick(c, [][]string{{"k"}, {"k"}, {"k3", "k0", "k1", "k4", "k6", "k90"}})
 				c.keepHistory(prefixes[0], uint8(seed%3))
 				for _, later := range prefixes[1:] {
@@ -30,7 +36,7 @@ func TestHistorySeeds(t *testing.T) {
 				}
 			}
 			c := runLayout(t, seed, l)
-			t.Logf("%d epochs, %d shards, %d versions", c.epoch(), len(c.current), c.versions)
+			t.Logf("%d epochs, %d shards, %d versions, %d batches rolled back", c.epoch(), len(c.current), c.versions, c.rolledBack)
 		})
 	}
 }
@@ -41,7 +47,7 @@ func withHistory(c *cluster) *cluster {
 	return c
 }
 
-func TestH1WritesToOneKeyTakeTurns(t *testing.T) {
+func TestH8WritesToOneKeyTakeTurns(t *testing.T) {
 	c := withHistory(scenario(t, oneShard))
 	var writes []*write
 	for range 6 {
@@ -63,7 +69,6 @@ func TestH1WritesToOneKeyTakeTurns(t *testing.T) {
 	c.finish()
 }
 
-// The planner counts such a write as many plain ones, in each epoch that it waits. Status must not.
 func TestAKeptWriteIsReportedAsOneWrite(t *testing.T) {
 	c := withHistory(scenario(t, oneShard))
 	c.seals(2)
@@ -114,9 +119,9 @@ func TestH3AShardSplitsAmongTheVersionsOfOneKey(t *testing.T) {
 
 func TestH4NoBackupAttestsABatchThatCheatsHistory(t *testing.T) {
 	t.Parallel()
-	asPart := func(c *cluster, key string, change func(*wire.Requests)) (*wire.Requests, wire.WriteProof) {
+	dated := func(c *cluster, key string, change func(*wire.Requests)) (*wire.Requests, wire.WriteProof) {
 		w := c.newWrite([]byte(key))
-		r := &wire.Requests{Parts: []wire.Txn{*w.AsPart()}, CutSeq: c.shard().Cut.Seq, Kept: kept.Prefixes{c.histories[0].Prefix}}
+		r := &wire.Requests{Writes: []wire.Write{w.Write}, Date: c.epoch() + 2, Kept: kept.Prefixes{c.histories[0].Prefix}}
 		change(r)
 		return r, w.Proof
 	}
@@ -134,7 +139,7 @@ func TestH4NoBackupAttestsABatchThatCheatsHistory(t *testing.T) {
 	}
 	for name, forge := range map[string]func(*cluster) (*wire.Requests, wire.WriteProof){
 		"nothing": func(c *cluster) (*wire.Requests, wire.WriteProof) {
-			return asPart(c, "k01", func(*wire.Requests) {})
+			return dated(c, "k01", func(*wire.Requests) {})
 		},
 		"a plain write":                  plain("k01"),
 		"a plain write of the prefix":    plain("k0"),
@@ -142,10 +147,10 @@ func TestH4NoBackupAttestsABatchThatCheatsHistory(t *testing.T) {
 		"a transaction without versions": unnamed("k01"),
 		"a transaction on a version":     unnamed(versionName("k01", 0, 3, 0)),
 		"another era": func(c *cluster) (*wire.Requests, wire.WriteProof) {
-			return asPart(c, "k01", func(r *wire.Requests) { r.Kept[0].Era++ })
+			return dated(c, "k01", func(r *wire.Requests) { r.Kept[0].Era++ })
 		},
 		"a prefix of its own": func(c *cluster) (*wire.Requests, wire.WriteProof) {
-			return asPart(c, "k11", func(r *wire.Requests) { r.Kept[0].Prefix = "k1" })
+			return dated(c, "k11", func(r *wire.Requests) { r.Kept[0].Prefix = "k1" })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

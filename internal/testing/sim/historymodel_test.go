@@ -14,28 +14,22 @@ import (
 // This file holds the model's rules for kept history. It makes each version from the difference
 // between two epochs, whatever wrote the key, and the readers then require those very records.
 
-// tryWrite is tryParts for a part that stands for a plain write.
-func (c *cluster) tryWrite(e *sealing, b *batch, part *wire.Txn) {
-	switch w := c.writes[part.Fingerprint()]; {
-	case w == nil:
-		c.Failf("shard %d sealed a write that nobody made", b.Shard)
-	case w.fate.Outcome == wire.Sealed:
-		c.Failf("R7: %v is applied in epoch %d, and is ordered again", w, w.fate.Epoch)
-	case w.fate.Epoch == 0 && !e.meets(part.Ops):
-		w.fate = wire.Result{Epoch: e.header.Epoch, Outcome: wire.Refused, Reason: wire.ConditionFailed}
+// inEffect returns the batches of a cut that is sealed in an epoch, without those that it rolls back (H1, H7).
+func (c *cluster) inEffect(batches []*batch, epoch uint64) (left []*batch) {
+	for _, b := range batches {
+		for rollback := b.Rollback(); rollback != nil && len(left) > 0 && left[len(left)-1].Seq > rollback.To; left = left[:len(left)-1] {
+			if c.rolledBack++; left[len(left)-1].Date() == 0 {
+				c.Failf("H7: batch %d of shard %d rolls back one without a date", b.Seq, b.Shard)
+			}
+		}
+		left = append(left, b)
 	}
-}
-
-// takeWrite returns such a part as a whole transaction.
-func (c *cluster) takeWrite(e *sealing, b *batch, part *wire.Txn) *txn {
-	w := c.writes[part.Fingerprint()]
-	if w == nil {
-		return nil
-	} else if w.fate.Epoch != 0 {
-		c.Failf("R7: %v is decided in epoch %d, and applied in epoch %d", w, w.fate.Epoch, e.header.Epoch)
+	for _, b := range left {
+		if c.checkJudged(b); b.Date() != 0 && b.Date() != epoch {
+			c.Failf("H1: batch %d of shard %d has the date %d, and is sealed in epoch %d", b.Seq, b.Shard, b.Date(), epoch)
+		}
 	}
-	w.fate, w.sealedBy = wire.Result{Epoch: e.header.Epoch, Outcome: wire.Sealed}, b
-	return &txn{Txn: *w.AsPart(), open: []int{w.attempts - w.refusals}, sealedBy: []*batch{b}}
+	return left
 }
 
 func versionName(key string, era uint8, epoch uint64, kind byte) string {

@@ -28,6 +28,8 @@ type model struct {
 	// histories are those of the newest epoch, and versions counts what they have made.
 	histories wire.Histories
 	versions  int
+	// rolledBack counts the dated batches that sealed cuts have undone.
+	rolledBack int
 	// clocksOutvoted is set once most of the sealers' clocks have been wrong.
 	clocksOutvoted bool
 
@@ -38,6 +40,8 @@ type model struct {
 	miscomputes map[wire.Peer]bool
 	// onAid, if set, may change each aid as it leaves, and reports whether it is to be sent.
 	onAid func(from, to wire.Peer, aid *wire.Aid) bool
+	// onReport, if set, may change each report as it leaves.
+	onReport func(from wire.Peer, r *wire.Report)
 	// onSend, if set, also sees each message.
 	onSend func(from, to wire.Peer, m wire.Message)
 }
@@ -99,6 +103,9 @@ func (c *cluster) overhear(from, to wire.Peer, m wire.Message) {
 	case *wire.Report:
 		for i := range m.Attestations {
 			c.checkAttestation(from, &m.Attestations[i])
+		}
+		if c.onReport != nil {
+			c.onReport(from, m)
 		}
 	case *wire.RootSignature:
 		if m.Signature == (wire.Signature{}) {
@@ -179,7 +186,7 @@ func (c *cluster) seal(s *ledger.State) {
 	cuts := &sealing{sealedEpoch: e, plain: map[string]bool{}}
 	for _, old := range c.current {
 		if now := s.Shard(old.Shard); now.Cut != old.Cut {
-			c.apply(cuts, c.chain(old, now))
+			c.apply(cuts, c.inEffect(c.chain(old, now), s.Epoch))
 		} else if now.Data != old.Data || !bytes.Equal(now.Hi, old.Hi) {
 			c.Failf("promise 3: shard %d changed in epoch %d without a cut", old.Shard, s.Epoch)
 		}
@@ -212,7 +219,6 @@ func (c *cluster) chain(old, now *ledger.Shard) (batches []*batch) {
 		if b.Generation < old.Generation {
 			c.Failf("R8: shard %d sealed a batch of generation %d in generation %d", now.Shard, b.Generation, old.Generation)
 		}
-		c.checkJudged(b)
 		batches, at = append(batches, b), wire.Position{Seq: at.Seq - 1, Hash: b.Previous}
 	}
 	last, sealedData, agree := batches[0], now.Data, 0
@@ -258,7 +264,9 @@ func (c *cluster) apply(e *sealing, batches []*batch) {
 				w.fate.Outcome, w.fate.Reason = wire.Refused, wire.ConditionFailed
 				continue
 			}
-			if earlier := lastTo[key]; earlier != nil {
+			if earlier := lastTo[key]; earlier != nil && b.Date() != 0 {
+				c.Failf("H8: %v and %v both write a kept key in epoch %d", earlier, w, e.header.Epoch)
+			} else if earlier != nil {
 				earlier.fate.Outcome = wire.Superseded
 			}
 			e.overtake(key)

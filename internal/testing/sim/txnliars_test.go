@@ -96,7 +96,7 @@ func (c *cluster) replayPart(s *ledger.Shard, x *txn) *batch {
 	parts := []wire.Txn{x.Part(s.Lo, s.Hi)}
 	requests := &wire.Requests{Parts: parts, CutSeq: s.Cut.Seq}
 	if c.histories.ObjectionTo(&x.Txn, c.epoch()) == wire.NoReason {
-		requests.Kept = c.histories.KeptFor(parts, c.epoch())
+		requests.Kept = c.histories.KeptFor(requests, c.epoch())
 	}
 	return c.sendForged(s, s.Cut, requests, x.Proof)
 }

@@ -284,8 +284,6 @@ func (e *sealing) overtake(key string) {
 func (c *cluster) tryParts(e *sealing, b *batch) {
 	for _, part := range b.Parts() {
 		switch x := c.txns[part.Fingerprint()]; {
-		case part.IsWrite:
-			c.tryWrite(e, b, &part)
 		case x == nil:
 			c.Failf("shard %d sealed a part of a transaction that nobody made", b.Shard)
 		case x.epoch != 0:
@@ -303,9 +301,6 @@ func (c *cluster) takeParts(e *sealing, offering, commit *batch) {
 	}
 	for i, part := range offering.Parts() {
 		x := c.txns[part.Fingerprint()]
-		if part.IsWrite && commit.Commit().Taken.Has(i) {
-			x = c.takeWrite(e, offering, &part)
-		}
 		if x == nil || !commit.Commit().Taken.Has(i) {
 			continue
 		}

@@ -77,6 +77,9 @@ func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) 
 	if b.manner, b.writes = how, writes; how.makesMultiproof {
 		b.prover.pagesLeft = pagesBetween(v, writes, order)
 	}
+	if len(writes) > 1 && writes[1].Condition == wire.IfChanged { // A rollback will want the records that it replaces.
+		b.horizon = min(b.horizon, seq-min(seq, recentBatches))
+	}
 	b.applied, b.changes = make([]bool, how.visitsFrom), make([]rows.Change, 0, how.visitsFrom)
 	for len(order) > 0 {
 		var group pageGroup
@@ -438,11 +441,20 @@ func recordAt(c *rows.Cursor, key []byte) rows.Change {
 // decide returns a key's state after the writes listed in order.
 func (b *application) decide(record rows.Change, order []int32) rows.Change {
 	for _, i := range order {
-		if w := &b.writes[i]; int(i) < b.visitsFrom && state.Meets(&record, w.Condition, &w.ValueHash) {
-			record, b.applied[i] = changeOf(w, b.seq), true
+		if int(i) < b.visitsFrom && b.meets(&record, i) {
+			record, b.applied[i] = changeOf(&b.writes[i], b.seq), true
 		}
 	}
 	return record
+}
+
+// meets reports whether the condition of write i holds. No key lies between a key and its newest version.
+func (b *application) meets(record *rows.Change, i int32) bool {
+	w := &b.writes[i]
+	if w.Condition == wire.IfChanged {
+		return len(b.deciders) > 0 && b.deciders[len(b.deciders)-1]/2 == uint32(i-1)
+	}
+	return state.Meets(record, w.Condition, &w.ValueHash)
 }
 
 // changeOf returns the state in which a write leaves its key.
