@@ -1069,7 +1069,7 @@ guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrde
 	internal/node/intake/admit.go 'sourceOf(t) == fromBackup' 'sourceOf(t) > fromBackup'
 
 guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
-	internal/node/cores/strain.go 'return machine.Pressing' 'return machine.Bulk'
+	internal/sys/sched/turns.go 'ts.lag > overdueLag' 'false'
 
 guard "appeals: the receipt for a round's offers" internal/testing/sim TestOnlyThePrimaryThatStalls \
 	internal/node/appeals/chances.go 'got.Seq != r.seq || feigns' 'feigns'
@@ -1095,8 +1095,8 @@ guard "strain: a learner's patience" internal/testing/sim TestALearnerGivesWay \
 guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
 	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''
 
-guard "strain: the ration of cold reads" internal/node/reads TestARationTurnsAway \
-	internal/node/reads/lines.go 'Share(cores)' 'Share(0)'
+guard "strain: the ration of cold reads" internal/node/reads TestOnlyColdReadsAreTurnedAway \
+	internal/node/reads/lines.go 's.cfg.Gate.Cold(work)' '(*sched.Gate)(nil).Cold(work)'
 
 guard "strain: the trail after a restart" internal/node/store/versions TestAPartialVersionAgrees \
 	internal/node/store/versions/retrace.go 'if !due ||' 'if true || !due ||'

@@ -75,7 +75,3 @@ func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
 
 // FixedBaseBytes returns the memory of the tables that make busy shards quicker to move.
 func (n *Node) FixedBaseBytes() int64 { return n.termsBudget.FixedBaseBytes() }
-
-// CopyPause returns how long a piece of a copy that nobody waits for should wait, given the pause that its asker wants.
-// All nodes have their main rounds together, so that spares the asker's too.
-func (n *Node) CopyPause(wanted time.Duration) time.Duration { return n.strain.CopyPause(wanted) }

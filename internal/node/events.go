@@ -135,17 +135,14 @@ func (n *Node) TickDue() time.Duration {
 }
 
 // Answer implements machine.Machine. A node answers other nodes' repairs and recalls.
-func (n *Node) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+func (n *Node) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
 	case *wire.WantIDs:
 		return n.ids.Answer(r), nil
 	case *wire.MapRequest, *wire.TileRequest:
 		return n.reads.AnswerPeer(request)
 	case *wire.RepairRequest:
-		if r.From == 0 {
-			n.heat.AskedForCopy(from)
-		}
-		return n.recovery.Answer(r, n.strain.SentPiece)
+		return n.recovery.Answer(r)
 	}
 	return nil, wire.Failf(wire.Invalid, "a node does not answer a %T", request)
 }

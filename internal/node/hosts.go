@@ -66,7 +66,7 @@ func (h recoveryHost) ProvenElsewhere(c *recovery.Copy) bool {
 	return h.n.peers.Provers(h.shard(c)) > 0
 }
 
-func (h recoveryHost) Late() bool { return h.n.strain.Late() }
+func (h recoveryHost) Late() bool { return h.n.queue.Late() }
 
 func (h recoveryHost) MayRepair(c *recovery.Copy) bool {
 	return !h.n.upkeep.Dropping() && !h.n.room.Stuck() && (c.Oversized() || !h.n.room.Declines(h.shard(c)))
@@ -136,7 +136,7 @@ func (h loadHost) BatchesWait() bool               { return h.n.queue.Waiting() 
 func (h loadHost) Phase() pace.Phase               { return h.n.schedule.Phase() }
 func (h loadHost) SealedAt() time.Duration         { return h.n.schedule.SealedAt() }
 func (h loadHost) Overrun() bool                   { return h.n.heat.Overrun() }
-func (h loadHost) Paced() bool                     { return h.n.reads.Paced() }
+func (h loadHost) Paced() bool                     { return h.n.heat.Held() }
 func (h loadHost) KeepsTerms(s *shards.Shard) bool { return h.n.terms.Keeps(s) }
 func (h loadHost) SlowDisk() bool                  { return h.n.log.Slow() }
 func (h loadHost) BusyPercent() uint8              { return h.n.meter.Pace().BusyPercent }

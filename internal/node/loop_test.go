@@ -13,7 +13,7 @@ import (
 
 // waits matches the calls that may wait for a disk, a peer or a lock that is held
 // across either.
-var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|asides\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish\w*)$`)
+var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|asides\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Do|Parallel)|service\.Publish\w*)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
 var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|EditEpoch|HasFailed|Stats|Asides|Lead|Ample|Hurry|Expect|ClearShelf|SpareEditBytes|GainBytes)$`)
@@ -29,7 +29,7 @@ var parts = []string{
 var foreign = regexp.MustCompile(`(^|\.)([sS]tore|reads|service|env|[pP]rover|wal|link|relay|record|Unreplayed|slices|maps|codec|replica)\.\w+$`)
 
 // offLoop matches what wiring.go has that only jobs call, or only the start.
-var offLoop = regexp.MustCompile(`^n\.(connect\w+|Answer|strain\.GiveWay|ids\.StoreSkipped|log\.EachBatch)$`)
+var offLoop = regexp.MustCompile(`^n\.(connect\w+|Answer|ids\.StoreSkipped|log\.EachBatch)$`)
 
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
 // entry points. It goes by names, within the parts.

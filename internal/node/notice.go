@@ -93,9 +93,6 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		s := n.shards.Get(state.Shard)
 		if listed := s != nil && s.Listed(); listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
 			s = n.shards.Add(state.Shard)
-			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
-				n.heat.ExpectCopy()
-			}
 			newcomers = replication.AppendNewcomers(newcomers, s, s.State(), state)
 			changed = n.setState(s, *s.State(), state) || changed
 		}
@@ -123,9 +120,6 @@ func (n *Node) setState(s *shards.Shard, old wire.ShardState, state *wire.ShardS
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
 	n.links.Feed(s, s.SetState(state, n.session.Epoch()))
 	n.shards.Touch(s)
-	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
-		n.heat.Mirrored(s)
-	}
 	if old.Generation != state.Generation {
 		// Writes that wait may now belong to another node or to a new half, and
 		// the new primary's first batches may have come too early to be kept.

@@ -95,7 +95,6 @@ func (n *Node) startJobs() {
 		n.log.Start()
 		n.queue.Start(n.schedule.Phase())
 	}
-	n.strain.TellCopies(n.schedule.Near(), n.queue.Running())
 	n.allowance.Speed.Running(n.queue.Running(), n.env.Now())
 	n.allowance.SizeWindow(n.commits.Bytes())
 	if n.schedule.Ends() {

@@ -2,8 +2,6 @@ package node
 
 import (
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/cores"
-	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -48,7 +46,8 @@ func (n *Node) review() {
 	n.run(n.recovery.AskMissed())
 	n.session.Report().Complaints = nil
 	n.peers.Review()
-	n.reviewStrain()
+	n.queue.Review()
+	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
 	n.links.Review()
 	n.aids.Review()
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2
@@ -89,17 +88,4 @@ func (n *Node) review() {
 		status.WriteLimit = n.allowance.Speed.PerSecond()
 	}
 	n.status.Store(&status)
-}
-
-// reviewStrain tells the store and the read path how far they must give way to the node's batches.
-func (n *Node) reviewStrain() {
-	starting := n.recovery.Starting()
-	coldCores := n.strain.Review(cores.Sign{
-		Delay: n.queue.DelayOf(cores.ForSeal), MachinePercent: int(n.meter.Pace().MachinePercent), Starting: starting,
-		Writing: n.peers.RecentWrites()+n.heat.Followed() >= peers.BusyPulses,
-	})
-	if n.config.Busy == nil {
-		coldCores = 0 // Simulated reads take no time.
-	}
-	n.reads.RationCold(coldCores)
 }

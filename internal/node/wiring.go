@@ -26,7 +26,6 @@ import (
 	"github.com/shardroot/shardroot/internal/node/timeline"
 	"github.com/shardroot/shardroot/internal/node/txn"
 	"github.com/shardroot/shardroot/internal/node/upkeep"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file builds the node's parts. Each is given only those that were built before it,
@@ -50,7 +49,7 @@ func (n *Node) connectStorage() {
 		Cuts: n.reads.Cuts, Scarce: n.reads.Scarce, Counts: &n.recovered,
 		Builder: &recovery.Builder{
 			Self: n.config.Self, Env: n.env, Keys: n.config.Keys, Store: n.store, Relay: n.relay, Asides: n.asides,
-			LastResort: n.config.LastResort, OldestKeptID: n.ids.OldestKept, SkippedIDs: n.ids.StoreSkipped, GiveWay: n.strain.GiveWay,
+			LastResort: n.config.LastResort, OldestKeptID: n.ids.OldestKept, SkippedIDs: n.ids.StoreSkipped,
 		},
 	})
 	n.recovery.Unreplayed.Log, n.recovery.Unreplayed.MemoryBytes = n.log.EachBatch, n.shares.Relay
@@ -107,18 +106,17 @@ func (n *Node) connectCores() {
 		Store: n.store, Keys: n.config.Keys, Terms: n.termsBudget, Recovery: n.recovery, Speed: n.allowance.Speed,
 		Aids: n.aids, KeepsTerms: n.terms.Keeps, Computed: n.computed,
 	})
-	n.queue = cores.NewQueue(n.env, n.shards, computer, func() machine.Class { return n.strain.BatchClass(n.recovery.Busy()) })
+	n.queue = cores.NewQueue(n.meter, n.shards, computer, n.session.Interval())
 	n.readers = readable.New(n.env, n.shards, n.config.Keys.Manifest().Params.Shards(), n.reads, n.published)
 	n.heat = heat.New(heat.Config{
-		Meter: n.meter, Session: n.session, Shards: n.shards, Peers: n.peers, Reads: n.reads, Allowance: n.allowance,
-		Outlasts: n.queue.Outlasts, Crowded: n.config.Crowded, Busy: n.config.Busy, CPU: n.config.CPU,
+		Env: n.env, Session: n.session, Shards: n.shards, Reads: n.reads, Crowded: n.config.Crowded, Busy: n.config.Busy,
 	})
 }
 
 // connectReports builds those that only tell the sealers what the others see.
 func (n *Node) connectReports() {
 	n.complaints = complaints.New(complaints.Config{
-		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Late: n.strain.Late, Delay: n.queue.Delay,
+		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Late: n.queue.Late, Delay: n.queue.Delay,
 	})
 	n.timeline = timeline.New(n.env, n.shards)
 	n.lags = lagging.NewMeter(n.env, n.session, n.shards, n.peers, n.recovery.PinTooLarge)

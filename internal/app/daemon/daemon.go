@@ -109,7 +109,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	} else {
 		config.QueueBytes = int(p.MemoryBytes / queueShare)
 	}
-	p.env = newEnv(ctx, p.Resources, config)
+	p.env = newEnv(ctx, p.Resources, p.Settings.EpochInterval, config)
 	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
 	p.gate.saved, p.site.shutOut = p.useFormat, p.shutOut
 	p.useFormat(p.gate.format())

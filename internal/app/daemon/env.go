@@ -20,7 +20,11 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
+
+// Batches may fall behind their share for one part in slackPart of an epoch, before reads are held back.
+const slackPart = 8
 
 var errStarting = &wire.Failure{Code: wire.Unavailable, Detail: "the process is starting"}
 
@@ -44,20 +48,18 @@ type env struct {
 	clockOffset time.Duration
 	// A sealer paces its large replies to nodes.
 	keyPacer, mapPacer *pacer
-	repairs            repairTurns
 	// hosted is nil while the process fetches the manifest and opens its disk.
 	hosted atomic.Pointer[machine.Machine]
 	keeper atomic.Pointer[keeperEnv] // only a node's
 }
 
-func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
+func newEnv(ctx context.Context, r Resources, interval time.Duration, config transport.Config) *env {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	e := &env{loop: newLoop(r.MemoryBytes), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
 	config.Handler = e
-	e.jobs, e.Transport = newJobs(r.Cores, e.Post), transport.New(ctx, config)
-	e.spare = newSpareThreads(r.Cores, e.Now)
-	e.repairs = newRepairTurns(r.Cores, func() bool { return 2*len(e.turns) >= r.Cores }, e.copyPause)
+	e.jobs = &jobs{sched: sched.New(r.Cores, interval/slackPart), post: e.Post, spare: newSpareThreads(r.Cores, e.Now)}
+	e.Transport = transport.New(ctx, config)
 	e.self = config.Credential.Identity().Peer()
 	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
 	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)
@@ -157,8 +159,6 @@ func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 		}
 		if from.IsArchive() && !e.self.IsSealer() && !e.self.IsArchive() {
 			answer = e.gate.answerArchive
-		} else if r, ok := request.(*wire.RepairRequest); ok {
-			defer e.repairs.take(r)()
 		}
 	}
 	prepare := func() (wire.Message, error) { return answer(from, request) }

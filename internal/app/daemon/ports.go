@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // maxProfilers is how many connections the port for profiles takes.
@@ -134,6 +135,14 @@ func (h *lateHandler) Cores() int {
 		return s.Cores()
 	}
 	return 1
+}
+
+// Gate implements server.Shortcut.
+func (h *lateHandler) Gate() *sched.Gate {
+	if s := h.shortcut(); s != nil {
+		return s.Gate()
+	}
+	return nil
 }
 
 // A nodeSite is a node's API behind its status page, with the API's shortcut.

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/sys/priority"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 const (
@@ -67,7 +68,7 @@ func (r Resources) threads(sealer bool) int {
 		return r.Cores + 1 + r.Cores/4 + 2*lookupTurns(r.Cores) + 1 // The last checks the opening key.
 	}
 	// The loop, reads and connections need some too, and the collector takes a quarter (journal/tails.md).
-	return (r.Cores + patientThreads + 1 + r.Cores/2) * 4 / 3
+	return (r.Cores + sched.ExtraThreads + 1 + r.Cores/2) * 4 / 3
 }
 
 // apply tunes the Go runtime, except where GOMEMLIMIT or GOGC already has.

@@ -49,7 +49,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	sealed, grown := make(chan struct{}), make(signal, 1)
 	n, err := p.newNode(ctx, disk, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: p.lastResort(spares),
-		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor, CPU: p.env.cpu,
+		Gate: p.env.sched.Gate(), Crowded: p.env.sched.Gate().Crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
 		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within, Grown: grown.raise,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {

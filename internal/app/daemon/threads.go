@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"runtime"
+	"sync"
 	"time"
 )
 
@@ -17,12 +18,13 @@ const (
 // spare, the scheduler wakes it for every message, only to find it no work. That was
 // a quarter of what a small node spent (journal/fixed-costs.md).
 //
-// Its methods are for the loop alone. Those of a nil one do nothing.
+// It is safe for concurrent use. A nil one does nothing.
 type spareThreads struct {
-	most     int // the runtime's number while such a job runs
-	now      func() time.Duration
-	yielding int // jobs
+	most int // the runtime's number while such a job runs
+	now  func() time.Duration
 
+	mu               sync.Mutex
+	yielding         int // jobs
 	windowAt, lentAt time.Duration
 	lentFor          time.Duration // in this window
 	wasBusy          bool          // in the last
@@ -42,6 +44,8 @@ func (s *spareThreads) lend(done func()) func() {
 	if s == nil {
 		return done
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.yielding++; s.yielding == 1 {
 		s.lentAt = s.now()
 		runtime.GOMAXPROCS(s.most)
@@ -50,6 +54,8 @@ func (s *spareThreads) lend(done func()) func() {
 		if done != nil {
 			done()
 		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		if s.yielding--; s.yielding == 0 && !s.busy() {
 			runtime.GOMAXPROCS(1)
 		}

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"time"
-
 	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -77,8 +75,6 @@ type RepairRequest struct {
 	Since   uint64        // with ChangesPart: the last batch that the asker has
 	// Patient says that no reader or writer waits for the reply.
 	Patient bool
-	// Pause is how long such an asker would have the peer wait for each megabyte.
-	Pause time.Duration
 	// With AnyRecordsPart and CluesPart, these are the one page that is asked for, and where it ends.
 	Page PageInfo
 	Hi   []byte
@@ -95,7 +91,6 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Uint(c, &r.From)
 	codec.Uint(c, &r.Since)
 	c.Bool(&r.Patient)
-	codec.Int(c, &r.Pause)
 	r.Page.Walk(c)
 	c.Bytes(&r.Hi)
 }

@@ -59,6 +59,7 @@ type meters struct {
 	handler          http.Handler
 	durations        *prometheus.HistogramVec
 	refusals, writes *prometheus.CounterVec
+	shed             prometheus.Counter // among the refusals
 }
 
 func newMeters(sample sampled) *meters {
@@ -83,6 +84,7 @@ func newMeters(sample sampled) *meters {
 	} {
 		m.writes.WithLabelValues(r.Outcome.String(), r.Reason.String())
 	}
+	m.shed = m.refusals.WithLabelValues(string(httpwire.Overloaded))
 	m.handler = metricsHandler(sample, m.durations, m.refusals, m.writes)
 	return m
 }

@@ -88,6 +88,7 @@ type handler func(x *exchange) error
 // A route holds the handlers of one path.
 type route struct {
 	get, post, change handler    // change serves PUT and DELETE
+	proves            bool       // its reads wait for their share of the cores
 	line              *line.Line // unless nil, its replies are large and are built in turns
 	jsonOnly          bool
 	meter             prometheus.Observer
@@ -143,20 +144,20 @@ func newServer(cfg Config, prover Prover) *Server {
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(prover.RegistryKey()) })
 	s.fingerprint = sync.OnceValue(func() string { return prover.RegistryKey().Fingerprint() })
 	s.routes = map[string]*route{
-		httpwire.PathKey:         {get: s.key},
-		httpwire.PathKeys:        {post: s.postKeys},
-		httpwire.PathRange:       {get: s.segment},
+		httpwire.PathKey:         {get: s.key, proves: true},
+		httpwire.PathKeys:        {post: s.postKeys, proves: true},
+		httpwire.PathRange:       {get: s.segment, proves: true},
 		httpwire.PathRoot:        {get: s.root},
 		httpwire.PathConsistency: {get: s.consistency},
 		httpwire.PathStatement:   {get: s.statement},
 		httpwire.PathAnnex:       {get: s.annex},
 		httpwire.PathSteps:       {get: inTurn(s.stepsBack), line: line.New(routeTurns), jsonOnly: true},
 		httpwire.PathRegistryKey: {get: s.registryKey},
-		httpwire.PathCommitments: {get: s.commitments, line: line.New(routeTurns)},
-		httpwire.PathShard:       {get: s.shard},
-		httpwire.PathChanges:     {get: s.changes},
-		httpwire.PathDiff:        {post: s.diff},
-		httpwire.PathPages:       {get: s.pages, line: line.New(routeTurns)},
+		httpwire.PathCommitments: {get: s.commitments, proves: true, line: line.New(routeTurns)},
+		httpwire.PathShard:       {get: s.shard, proves: true},
+		httpwire.PathChanges:     {get: s.changes, proves: true},
+		httpwire.PathDiff:        {post: s.diff, proves: true},
+		httpwire.PathPages:       {get: s.pages, proves: true, line: line.New(routeTurns)},
 	}
 	s.keyRoute, s.keysRoute, s.rangeRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys], s.routes[httpwire.PathRange]
 	return s
@@ -180,7 +181,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.serveOther(w, r)
 		return
 	}
-	s.serveRoute(route, w, r)
+	if s.admit(route, w, r) {
+		s.serveRoute(route, w, r)
+	}
 }
 
 func (s *Server) serveRoute(route *route, w http.ResponseWriter, r *http.Request) {

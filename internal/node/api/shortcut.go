@@ -30,6 +30,11 @@ func (s *Server) ServeShort(r *server.ShortRequest) {
 	if route == nil || !s.understandShort(x, r) {
 		return
 	}
+	if retryAfter := s.Gate().Enter(); retryAfter > 0 {
+		s.shedShort(r, retryAfter)
+		r.Gather = route == s.keyRoute
+		return
+	}
 	s.keepFresh()
 	var err error
 	switch route {
@@ -71,10 +76,15 @@ func (s *Server) Cores() int {
 // ServeRound implements server.Shortcut. It proves the keys of several clients' requests together,
 // which is as cheap as if one had sent them all.
 func (s *Server) ServeRound(requests []*server.ShortRequest, haste server.Haste) {
-	g, n := rounds.Get().(*round), 0
+	g, n, retryAfter := rounds.Get().(*round), 0, s.Gate().Shed(requests[0].Behind)
 	for _, r := range requests {
 		x := &g.exchanges[n]
-		if s.shortRoute(r) != s.keyRoute || !s.understandShort(x, r) || len(x.q.Key) == 0 {
+		if s.shortRoute(r) != s.keyRoute {
+			continue
+		} else if retryAfter > 0 {
+			s.shedShort(r, retryAfter)
+			continue
+		} else if !s.understandShort(x, r) || len(x.q.Key) == 0 {
 			continue
 		}
 		if epoch, ok := s.cfg.Reads.AwaitAtOnce(&x.q); ok {
@@ -85,7 +95,6 @@ func (s *Server) ServeRound(requests []*server.ShortRequest, haste server.Haste)
 	}
 	lookups := g.lookups[:n]
 	if s.keepFresh(); haste == server.AtOnce {
-		s.cfg.Reads.NoteBacklog(len(requests), requests[0].Behind)
 		g.proofs = s.cfg.Reads.KeysAtOnce(g.proofs[:0], lookups)
 	} else {
 		g.proofs = s.cfg.Reads.KeysSoon(g.proofs[:0], lookups)

@@ -8,13 +8,12 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A Meter is an Env that measures for how much of the time the cores have Bulk jobs.
+// A Meter is an Env that measures for how much of the time the cores have its jobs, which compute batches.
 // Those yield to everything else, so the share rises with whatever slows the node:
 // a weak processor, a neighbour, a quota, reads, or a disk that the jobs wait for.
 type Meter struct {
 	machine.Env
 	jobs                 int
-	changed              func() // unless nil, it follows each change of that
 	changedAt            time.Duration
 	since, working       time.Duration
 	stalled, stallsSince time.Duration // the total when the window began, and that time
@@ -30,21 +29,11 @@ func NewMeter(env machine.Env, stalled func() time.Duration, busy func() float64
 	return &Meter{Env: env, readStalled: stalled, readBusy: busy}
 }
 
-// Jobs returns how many Bulk and Pressing jobs are under way.
-func (m *Meter) Jobs() int { return m.jobs }
-
-// OnChange has f follow each change of that number, in place of the last. It may be nil.
-func (m *Meter) OnChange(f func()) { m.changed = f }
-
 // Pace returns the result of the last EndEpoch.
 func (m *Meter) Pace() wire.Pace { return m.pace }
 
 // Go implements machine.Env.
 func (m *Meter) Go(class machine.Class, work, done func()) {
-	if class != machine.Bulk && class != machine.Pressing {
-		m.Env.Go(class, work, done)
-		return
-	}
 	m.add(1)
 	m.Env.Go(class, work, func() {
 		if m.add(-1); done != nil {
@@ -58,9 +47,6 @@ func (m *Meter) add(jobs int) {
 	m.working += time.Duration(min(m.jobs, m.Cores())) * (now - m.changedAt)
 	m.jobs, m.changedAt = m.jobs+jobs, now
 	assert.That(m.jobs >= 0, "each job ends once")
-	if m.changed != nil {
-		m.changed()
-	}
 }
 
 // stallWindow is the least time over which stalls are measured. An epoch will not do,

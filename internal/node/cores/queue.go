@@ -1,7 +1,6 @@
 package cores
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/node/pace"
@@ -17,6 +16,8 @@ const (
 	JobWrites = 768
 	// maxYield is for how long spare work gives way to what a seal needs, before the main round.
 	maxYield = 1200 * time.Millisecond
+	// A node is late when a batch has waited for a core for one part in latePart of an epoch, and for lateEpochs afterwards.
+	latePart, lateEpochs = 2, 2
 )
 
 // Work is what a Queue has done, as one T for each shard. See pipeline.Computer.
@@ -44,10 +45,10 @@ const (
 
 // A Queue keeps one job under way for each core, so that under load the shards behind them gather into larger ones.
 type Queue[T any] struct {
-	env    machine.Env
-	shards *shards.Table
-	work   Work[T]
-	class  func() machine.Class
+	env                 *Meter
+	shards              *shards.Table
+	work                Work[T]
+	interval, lateUntil time.Duration
 
 	waiting [ForCommit + 1][]waitingShard // by need
 	running int                           // jobs
@@ -64,20 +65,16 @@ type waitingShard struct {
 	replay bool
 }
 
-// addedAt is when a shard's computing was last asked for.
-var addedAt = shards.NewLocal[time.Duration]()
-
-// NewQueue returns an empty Queue. It asks class for that of each job.
-func NewQueue[T any](env machine.Env, table *shards.Table, work Work[T], class func() machine.Class) *Queue[T] {
-	return &Queue[T]{env: env, shards: table, work: work, class: class}
+// NewQueue returns an empty Queue, in a registry that seals once in each interval.
+func NewQueue[T any](meter *Meter, table *shards.Table, work Work[T], interval time.Duration) *Queue[T] {
+	return &Queue[T]{env: meter, shards: table, work: work, interval: interval}
 }
 
 // Add has the new batches of an idle shard computed. The shard is touched when that is over.
 func (q *Queue[T]) Add(s *shards.Shard, need Need) {
 	assert.That(s.Idle(), "one job at a time uses a shard")
 	s.BeginComputing()
-	now := q.env.Now()
-	*addedAt(s), q.waiting[need] = now, append(q.waiting[need], waitingShard{s, now, !s.Active()})
+	q.waiting[need] = append(q.waiting[need], waitingShard{s, q.env.Now(), !s.Active()})
 }
 
 // Waiting reports whether any shard waits for a core.
@@ -101,11 +98,15 @@ func (q *Queue[T]) DelayOf(need Need) time.Duration {
 	return 0
 }
 
-// Outlasts reports whether the computing of some shard that serves has taken longer than d, with its wait.
-func (q *Queue[T]) Outlasts(d time.Duration) bool {
-	now := q.env.Now()
-	return slices.ContainsFunc(q.shards.All(), func(s *shards.Shard) bool { return s.Computing() && s.Active() && now-*addedAt(s) > d })
+// Review is called a few times an epoch.
+func (q *Queue[T]) Review() {
+	if q.DelayOf(ForSeal) > q.interval/latePart {
+		q.lateUntil = q.env.Now() + lateEpochs*q.interval
+	}
 }
+
+// Late reports whether batches have lately waited too long for a core.
+func (q *Queue[T]) Late() bool { return q.env.Now() < q.lateUntil }
 
 // next takes the shard to compute next off its queue. Spare work
 // catches up early in an epoch, and waits in the main round until it is overdue.
@@ -133,17 +134,13 @@ func (q *Queue[T]) Start(phase pace.Phase) {
 			}
 		}
 		if j.writes > 0 {
-			q.run(q.class(), &q.running, j)
+			q.run(q.env, &q.running, j)
 		}
 	}
 	for ; len(q.long) > 0 && q.runningLong < q.env.Cores(); q.long = q.long[1:] {
 		var j job[T]
 		if q.plan(&j, q.long[0]); j.writes > 0 {
-			class := q.class()
-			if class == machine.Bulk {
-				class = machine.Patient
-			}
-			q.run(class, &q.runningLong, j)
+			q.run(q.env.Env, &q.runningLong, j) // It says nothing of the node's speed, so it is not metered.
 		}
 	}
 }
@@ -165,9 +162,9 @@ func (q *Queue[T]) plan(j *job[T], s *shards.Shard) {
 }
 
 // run starts a job, and counts it in running until it ends.
-func (q *Queue[T]) run(class machine.Class, running *int, j job[T]) {
+func (q *Queue[T]) run(env machine.Env, running *int, j job[T]) {
 	*running++
-	q.env.Go(class, func() { q.work.Compute(j.tasks) }, func() {
+	env.Go(machine.Batch, func() { q.work.Compute(j.tasks) }, func() {
 		*running--
 		for i, s := range j.shards {
 			q.release(s)

@@ -28,7 +28,7 @@ func (*rig) Finish(uint32, bool)                  {}
 // newRig queues one shard for each need, numbered from 1, a millisecond apart.
 func newRig(t *testing.T, writes int, needs ...Need) *rig {
 	r := &rig{Node: nodetest.New(t), writes: writes}
-	r.queue = NewQueue(r.Env, r.Shards, r, func() machine.Class { return machine.Bulk })
+	r.queue = NewQueue(NewMeter(r.Env, nil, nil), r.Shards, r, nodetest.Interval)
 	for i, need := range needs {
 		r.queue.Add(r.Serve(nodetest.State(uint32(i+1), 2)), need)
 		r.Time += time.Millisecond
@@ -52,7 +52,7 @@ func TestTheOrderOfShardsFollowsTheEpoch(t *testing.T) {
 			r.queue.Start(test.phase)
 			r.Run()
 		}
-		if touched := r.Shards.TakeTouched(); !reflect.DeepEqual(r.jobs, test.want) || len(touched) != 3 || r.queue.Outlasts(0) {
+		if touched := r.Shards.TakeTouched(); !reflect.DeepEqual(r.jobs, test.want) || len(touched) != 3 {
 			t.Errorf("%+v: got the jobs %v, and %d shards back", test, r.jobs, len(touched))
 		}
 	}
@@ -62,7 +62,7 @@ func TestLongWorkKeepsNoCoreFromTheOthers(t *testing.T) {
 	r := newRig(t, JobWrites, ForSeal, ForSeal, ForSeal)
 	r.long = 1
 	r.queue.Start(pace.Closing)
-	if want := []machine.Class{machine.Bulk, machine.Patient}; !reflect.DeepEqual(r.Classes, want) || r.queue.Delay() != time.Millisecond {
+	if want := []machine.Class{machine.Batch, machine.Batch}; !reflect.DeepEqual(r.Classes, want) || r.queue.Delay() != time.Millisecond {
 		t.Errorf("started jobs of the classes %v, want %v; the last shard has waited for %v", r.Classes, want, r.queue.Delay())
 	}
 }

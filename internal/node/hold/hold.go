@@ -166,7 +166,7 @@ func (m *Meter) count(of *measurement) {
 	}
 	m.counting = true
 	next := count{pins: of.Pins, byShard: map[uint32]int64{}}
-	m.env.Go(machine.Patient, func() {
+	m.env.Go(machine.Upkeep, func() {
 		for _, s := range of.Shards {
 			next.byShard[s.Shard] = m.store.CountDoubtful(s.Past)
 		}

@@ -55,7 +55,7 @@ func (s *Service) Recall(sh *shards.Shard) {
 	sources := s.sources(sh)
 	var answered []wire.Peer
 	stored, newest := false, rc.Through.Epoch
-	s.env.Go(machine.Patient, func() {
+	s.env.Go(machine.Vital, func() {
 		if stored = s.disk.recall(rc, recallEpochs); !stored {
 			answered = recallFrom(s.env, sources, rc)
 		}

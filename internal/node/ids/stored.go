@@ -47,7 +47,7 @@ func (s *Service) pay(sh *shards.Shard, d *debt) {
 	from, sources := d.through, s.sources(sh)
 	want := wire.WantIDs{Lo: sh.State().Lo, After: s.Oldest(s.session.Epoch()), Through: *from}
 	s.paying = true
-	s.env.Go(machine.Patient, func() { s.gather(&want, sources, func(int) bool { return true }) }, func() {
+	s.env.Go(machine.Upkeep, func() { s.gather(&want, sources, func(int) bool { return true }) }, func() {
 		if s.paying = false; d.through == from {
 			d.owed, d.through = want.Through.Epoch > want.After, &want.Through
 			d.failed(s.env.Now())

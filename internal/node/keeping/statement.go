@@ -68,7 +68,7 @@ func (s *Service) fetchAnnex(sealer wire.Peer) {
 	}
 	s.fetching = true
 	var unstored error
-	s.env.Go(machine.Patient, func() {
+	s.env.Go(machine.Urgent, func() {
 		reply, err := wire.As[*wire.Stated](s.env.Call(sealer, s.statements.Request()))
 		if err != nil {
 			return

@@ -16,6 +16,8 @@ type tidier struct {
 	running int
 	// again says that something has changed since the last piece began.
 	again bool
+	// behind says that one piece after another was not keeping up, when the last ended.
+	behind bool
 	// No piece begins before restsUntil.
 	restsUntil time.Duration
 }
@@ -32,13 +34,14 @@ func (t *tidier) rests() bool { return t.env.Now() < t.restsUntil }
 func (t *tidier) run() {
 	t.running, t.again = t.running+1, false
 	var more bool
-	var wanted int
 	var err error
-	t.env.Go(machine.Patient, func() {
+	var wanted int
+	t.env.Go(machine.UpkeepUnless(t.behind), func() {
 		more, err = t.store.Tidy()
 		wanted = t.store.Tidiers()
 	}, func() {
 		// A failed write has ended the process already (R13). The next epoch tries again.
+		t.behind = wanted > 1
 		if t.running--; err != nil && !errors.Is(err, store.ErrDiskFull) {
 			t.env.Log().Warn("tidying the store failed", "error", err)
 		}

@@ -68,7 +68,6 @@ func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 		r := s.newReader(t, src)
 		defer r.release()
 		pages, next, err = r.shard.Pages(start, keysOnly)
-		s.charge(t, r.shard.Read.Records, r.shard.Read.Bytes)
 		return err
 	})
 	return pages, next, err

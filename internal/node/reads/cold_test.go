@@ -3,16 +3,17 @@ package reads_test
 import (
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
-func TestARationTurnsAwayOnlyACrowdOfColdReads(t *testing.T) {
-	c := readstest.New(t, readstest.Options{Window: 100})
+func TestOnlyColdReadsAreTurnedAwayOnceTheyHaveHadTheirShare(t *testing.T) {
+	jobs := sched.New(1, 0)
+	c := readstest.New(t, readstest.Options{Window: 100, Gate: jobs.Gate()})
 	n := c.Nodes[0]
 	var epochs []uint64
 	for i := range 40 {
@@ -21,26 +22,22 @@ func TestARationTurnsAwayOnlyACrowdOfColdReads(t *testing.T) {
 	keepPast(n, 1)
 	restart(c, n)
 	latest := c.Seal(put("a", "new"))
-	n.Reads.RationCold(0.001)
+	end := jobs.Starve()
+	for !jobs.Gate().Holding() {
+		time.Sleep(time.Millisecond)
+	}
 	wantRead(t, c, n, epochs[0], "a", "0")
-	wantRead(t, c, n, epochs[1], "a", "1")
-	var crowd sync.WaitGroup
-	var refused atomic.Int64
-	for _, epoch := range epochs[2:] {
-		crowd.Go(func() {
-			_, err := n.Reads.Key(nil, epoch, []byte("a"))
-			if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code == httpwire.Overloaded {
-				refused.Add(1)
-			} else if err != nil {
-				t.Errorf("epoch %d: %v", epoch, err)
-			}
-		})
+	for spent := false; !spent; {
+		spent = jobs.Gate().Cold(func() { time.Sleep(100 * time.Millisecond) }) == 0
+	}
+	_, err := n.Reads.Key(nil, epochs[1], []byte("a"))
+	if refusal, ok := errors.AsType[*httpwire.Error](err); !ok || refusal.Code != httpwire.Unavailable {
+		t.Errorf("a cold read got %v, want a refusal", err)
 	}
 	wantRead(t, c, n, latest, "a", "new")
-	if crowd.Wait(); refused.Load() == 0 {
-		t.Error("the whole crowd was served")
+	for end(); jobs.Gate().Holding(); {
+		time.Sleep(time.Millisecond)
 	}
-	n.Reads.RationCold(0)
 	for i, epoch := range epochs {
 		wantRead(t, c, n, epoch, "a", fmt.Sprint(i))
 	}

@@ -133,20 +133,20 @@ func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func(
 // recallCut returns the shard that held key at epoch, from the disk or else from a sealer.
 // nearest is the last of the node's shards that starts at or before key.
 func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (*cut, error) {
-	if h := v.holding(key); h != nil && s.lines.cold.Limited() && s.recovering(h) && !slices.Contains(v.pins, epoch) {
+	if h := v.holding(key); h != nil && s.starting.Load() && s.recovering(h) && !slices.Contains(v.pins, epoch) {
 		return nil, s.elsewhere(key, nil, httpwire.Recovering, "this replica of shard %d is recovering", h.shard)
 	}
 	var root *Root
 	var shards []wire.SealedShard
 	var err error
 	recorded := false
-	if busy := s.lines.cold.Do(func() {
+	if busy := s.cold(func() {
 		root, shards, err = s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
 			recorded = recorded || shard.Shard == nearest
 			return shard.Covers(key)
 		})
 	}); busy != nil {
-		return nil, s.elsewhere(key, nil, httpwire.Overloaded, "%v", busy)
+		return nil, s.elsewhere(key, nil, httpwire.Unavailable, "%v", busy)
 	}
 	if err == nil && len(shards) == 0 && recorded && v.holding(key) == nil && !slices.Contains(v.pins, epoch) {
 		// Readers whose holders are down try many other nodes, which must not all ask a sealer.
@@ -159,6 +159,9 @@ func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (
 	c.fill(rangeOf(&shards[0].ShardState), epoch, &shards[0], v.holdingOf(shards[0].Shard))
 	return c, nil
 }
+
+// SetStarting says whether the node has yet to check some of its shards. It then spends nothing on their past epochs.
+func (s *Service) SetStarting(starting bool) { s.starting.Store(starting) }
 
 // recovering reports whether h is to serve, and does not yet.
 func (s *Service) recovering(h *holding) bool {
@@ -308,7 +311,7 @@ func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.P
 	if err == nil {
 		err = work(&t)
 	}
-	t.Leave()
+	s.leave(&t)
 	if s.large.give(takenBytes); err != nil {
 		return s.failed(src, key, err)
 	}
@@ -327,6 +330,8 @@ func (s *Service) failed(src source, key []byte, err error) error {
 		return refusal // It is the caller's own.
 	} else if errors.Is(err, line.ErrBusy) {
 		return s.elsewhere(key, s.withPinHolders(src.cut, src.former), httpwire.Overloaded, "%v", err)
+	} else if errors.Is(err, errCold) {
+		return s.elsewhere(key, s.withPinHolders(src.cut, src.former), httpwire.Unavailable, "%v", err)
 	}
 	src.version.CompareAndSwap(src.state, nil) // The store may have a repaired one next time.
 	if (errors.Is(err, store.ErrNotKept) || errors.Is(err, store.ErrDamaged)) && s.cfg.PinFailed != nil && slices.Contains(v.pins, src.epoch) {

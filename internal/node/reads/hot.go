@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file says which shards are hot, and paces their readers when the node asks.
+// This file says which shards are hot.
 //
 // A hot shard's values are fetched in long runs, its reads
 // have a line of their own, and the node tells the sealers of it at once.
@@ -18,12 +18,12 @@ const (
 	hotShare          = 8
 )
 
-// heat is what TakeReadCounts and Hold remember.
+// heat is what TakeReadCounts and KeepHot remember.
 type heat struct {
 	extraBytes atomic.Int64 // as given to Stretch
 	filling    atomic.Bool
 
-	paced bool
+	kept bool
 }
 
 func (h *holding) isHot() bool { return h != nil && h.warmth.Load() != nil }
@@ -48,8 +48,8 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 	for _, h := range holdings {
 		count := counts[h.shard]
 		rate := float64(count) / elapsed.Seconds()
-		// A paced shard stays hot however few reads get through, or it would leave its line.
-		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.isHot() && (s.heat.paced || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
+		// A shard whose readers are held back stays hot however few get through.
+		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.isHot() && (s.heat.kept || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
 		// Many mirrors each get few reads, but all of them for the same few pages.
 		hot = hot || slices.Contains(h.holders.Load().Mirrors, s.cfg.Self)
 		if !hot {
@@ -62,13 +62,5 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 	return counts
 }
 
-// HoldBack says whether the readers of hot shards are being held back, and how many to let through in
-// a second just now, or with zero all. It has the caller of TakeReadCounts. Their clients
-// slow down, and nothing is refused unless its wait grows long.
-func (s *Service) HoldBack(paced bool, perSecond float64) {
-	s.heat.paced = paced
-	s.lines.hot.Pace(perSecond)
-}
-
-// Paced reports whether Hold keeps readers back at any time. It has the same caller.
-func (s *Service) Paced() bool { return s.heat.paced }
+// KeepHot says whether the readers of hot shards are being held back. It has the caller of TakeReadCounts.
+func (s *Service) KeepHot(keep bool) { s.heat.kept = keep }

@@ -126,11 +126,11 @@ func TestWhichShardsAreHot(t *testing.T) {
 	}
 
 	pulse(1000)
-	if service.HoldBack(true, 250); !service.Paced() || !pulse() {
+	if service.KeepHot(true); !pulse() {
 		t.Error("a shard whose readers are held back does not stay hot")
 	}
-	if service.HoldBack(false, 0); service.Paced() || pulse() {
-		t.Error("the pace outlasts the readers")
+	if service.KeepHot(false); pulse() {
+		t.Error("it stays hot without readers")
 	}
 }
 

@@ -1,12 +1,14 @@
 package reads
 
 import (
+	"errors"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
-// This file is the one limit on the work of reads. A read waits in a line for a
+// This file bounds the reads that work at once, and so their memory. A read waits in a line for a
 // turn, works, and gives the turn back. It holds none while it waits for an epoch,
 // a sealer or its client, so none of those can keep other readers out.
 
@@ -22,27 +24,42 @@ const (
 // lines has one line for each kind of read, so that no kind can starve another.
 type lines struct {
 	usual *line.Line
-	hot   *line.Line // reads of hot shards, which the node may pace
+	hot   *line.Line // reads of hot shards
 	// slow has the reads that take milliseconds. It leaves nearly half of the cores to the rest.
 	slow *line.Line
 	// stray has those that find no terms on a node that does not lead their shard. They come
 	// when the primary is slow, which is often when all nodes are busy, so they get one core.
 	stray *line.Line
-	// cold is no line, but a limit on the work for past epochs that memory has nothing of, as after a restart.
-	cold *line.Ration
 }
 
 func newLines(cores int, memoryBytes int64) lines {
 	turns := max(2, min(turnsPerCore*cores, int(memoryBytes/turnBytes)))
 	return lines{
 		usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1)),
-		stray: line.NewWithWait(1, strayWait), cold: line.NewRation(),
+		stray: line.NewWithWait(1, strayWait),
 	}
 }
 
-// RationCold lets the reads of cold epochs take so many cores, or with zero any number. Such an epoch is a past one
-// whose cut must be checked again, or whose terms must be derived. Either costs as much as a hundred other reads.
-func (s *Service) RationCold(cores float64) { s.lines.cold.Share(cores) }
+// leave ends a read's turn, and charges the reads' share for it.
+func (s *Service) leave(t *line.Permit) {
+	if t.Leave(); t.Held() > 0 {
+		s.cfg.Gate.Charge(0, t.Held())
+	}
+}
+
+// errCold is no overload, since the node's other reads are welcome.
+var errCold = errors.New("this node has no time for more past epochs just now")
+
+// cold does work for a past epoch whose cut must be checked again, or whose terms must be derived.
+func (s *Service) cold(work func()) error {
+	if s.cfg.Gate.Cold(work) > 0 {
+		return errCold
+	}
+	return nil
+}
+
+// Gate returns Config.Gate.
+func (s *Service) Gate() *sched.Gate { return s.cfg.Gate }
 
 // lineOf returns the line for a short read of h, which may be nil.
 func (l *lines) lineOf(h *holding) *line.Line {

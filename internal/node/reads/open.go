@@ -161,10 +161,10 @@ func (s *Service) openSlowly(t *line.Permit, src source, r *commitment.Request) 
 			}
 		}
 	}
-	if !s.lines.cold.Limited() || src.epoch+recentEpochs > s.view.Load().epoch {
+	if src.epoch+recentEpochs > s.view.Load().epoch || !s.cfg.Gate.Holding() {
 		open()
-	} else if t.Leave(); s.lines.cold.Do(open) != nil {
-		return line.ErrBusy
+	} else if t.Leave(); s.cold(open) != nil {
+		return errCold
 	}
 	return refusal
 }

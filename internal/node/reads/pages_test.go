@@ -135,11 +135,6 @@ func TestAReadThatCannotWaitIsPutOff(t *testing.T) {
 			t.Errorf("%s: got %v, want %v and no read of the disk", key, l[0].Err, want)
 		}
 	}
-	n.Reads.Pace(1000)
-	l := []proving.Lookup{{Epoch: epoch, Key: []byte("absent")}}
-	if n.Reads.KeysAtOnce(nil, l); !errors.Is(l[0].Err, reads.ErrSoon) {
-		t.Errorf("a paced read got %v, want ErrSoon", l[0].Err)
-	}
 	if got := n.Reads.TakeReadCounts(time.Second)[0]; got != 2 {
 		t.Errorf("%d reads were counted, want the 2 that were answered", got)
 	}

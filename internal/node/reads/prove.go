@@ -112,13 +112,13 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 	if queue == nil {
 		return
 	}
-	t := line.Permit{Reads: len(lookups)}
+	var t line.Permit
 	var takenBytes int64
 	if b.refusal == nil {
 		takenBytes, b.refusal = s.enterWithin(b.waits, &t, queue)
 	}
 	b.proveAll(&t, lookups)
-	t.Leave()
+	s.leave(&t)
 	s.large.give(takenBytes)
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]

@@ -115,7 +115,6 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 		defer r.release()
 		r.cached = true
 		dst, err = r.shard.Range(dst, q)
-		s.charge(t, r.shard.Read.Records, r.shard.Read.Bytes)
 		return err
 	})
 	if err != nil {
@@ -150,7 +149,6 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 		if dst, err = r.shard.Diff(dst, &before.shard, spans, newer.hi, keysOnly); before.loadError != nil {
 			return nil // It says nothing against the newer state.
 		}
-		s.charge(t, 2*before.loads*s.cfg.Settings.PageRecords, 0)
 		return err
 	})
 	if before.loadError != nil {

@@ -25,6 +25,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -43,6 +44,8 @@ type Config struct {
 	// MemoryBytes bounds the caches and the record of the window.
 	MemoryBytes int64
 	Cores       int // that the node computes on
+	// Gate, unless nil, keeps reads to their share of those.
+	Gate *sched.Gate
 
 	// Ask sends a request to a sealer.
 	Ask func(wire.Message) (wire.Message, error)
@@ -77,6 +80,7 @@ type Service struct {
 	key                    atomic.Pointer[verify.RegistryKey]
 	heard                  atomic.Uint64 // the newest epoch known to be sealed
 	assigned               atomic.Uint64 // the newest map version of an Assignment
+	starting               atomic.Bool
 	onNewMap               atomic.Pointer[func()]
 	lastConsistency        atomic.Pointer[consistency]
 	refreshed, silentUntil atomic.Pointer[time.Time]
@@ -88,7 +92,6 @@ type Service struct {
 	lines     lines
 	large     largePages
 	heat      heat
-	backlog   backlog
 	openings  slotCache[opening]
 	uppers    slotCache[page.UpperNodes]
 	pages     *cache[scheme.Scalar, *keptPage] // by digest
@@ -96,7 +99,6 @@ type Service struct {
 	oldRoots  *cache[uint64, *Root]
 	listed    listing
 
-	surplus, hotSurplus                                             atomic.Uint64 // see TakeSurplus
 	asking                                                          atomic.Int64
 	proofs, pageMisses, openingMisses, slowOpenings, sealerRequests atomic.Uint64
 }

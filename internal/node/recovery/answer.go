@@ -5,18 +5,15 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// Answer serves a piece of another node's repair. It runs off the loop, and
-// tells sent the size of each piece of a whole copy that it reads from the store.
-func (m *Manager) Answer(r *wire.RepairRequest, sent func(bytes int)) (wire.Message, error) {
+// Answer serves a piece of another node's repair, in its turn. It runs off the loop.
+func (m *Manager) Answer(r *wire.RepairRequest) (reply wire.Message, err error) {
 	if r.From != 0 {
 		return m.builder.Relay.Fetch(*r)()
 	}
-	reply, err := m.Unreplayed.Serve(m.builder.Store, r)
-	if piece, ok := reply.(*wire.RepairWhole); ok {
-		sent(len(piece.Data))
-	}
+	m.builder.Env.Do(machine.UpkeepUnless(!r.Patient), func() { reply, err = m.Unreplayed.Serve(m.builder.Store, r) })
 	if failure, ok := errors.AsType[*wire.Failure](err); ok && failure.Code == wire.NotHeld && !r.Part.ByContent() {
 		m.env.Post(func() { m.DoubtPin(r.Shard, r.Seq) })
 	} else if errors.Is(err, store.ErrDamaged) {

@@ -38,16 +38,14 @@ type repairPlan struct {
 
 func (m *Manager) startAttempts(copies []*Copy) []Job {
 	attempts := make([]*attempt, len(copies))
-	class := machine.Patient // The shards that serve must keep up, or they would need repairs again.
+	vital := false
 	for i, c := range copies {
-		// A mirror hurries its peers, but its own shards come before another's readers.
-		if attempts[i] = m.newAttempt(c); !attempts[i].patient && !m.host.Late() && (c.chore < repairing || !m.mirrors(c)) {
-			class = machine.Urgent
-		}
+		attempts[i] = m.newAttempt(c)
+		vital = vital || !attempts[i].patient
 	}
 	m.queue.running++
 	var err error
-	return job(class, func() { err = m.build(attempts) }, func() []Job {
+	return job(machine.UpkeepUnless(vital), func() { err = m.build(attempts) }, func() []Job {
 		m.queue.running--
 		if err != nil {
 			m.host.StoreFailed(err)

@@ -32,8 +32,6 @@ type Builder struct {
 	// SkippedIDs stores the ids after an epoch that the disk lacks, and returns the note of a repair.
 	// It is given the replica's OwnNotes, and asks whether it has time for more.
 	SkippedIDs func(shard *wire.ShardState, after uint64, own [][]byte, sources []Source, patient func() bool) []byte
-	// GiveWay, unless nil, waits until the node has time to store so many bytes of a copy.
-	GiveWay func(bytes int)
 }
 
 // A Source is a node to repair from.
@@ -97,13 +95,9 @@ type attempt struct {
 // stillPatient allows for a learner that finds out only after a second that the members are down.
 func (a *attempt) stillPatient() bool { return a.patient && (a.copy == nil || !a.copy.hurried.Load()) }
 
-// giveWay returns how a's pieces wait for the node's batches. Only those that a shard needs for its quorum do not.
-func (b *Builder) giveWay(a *attempt) func(bytes int) {
-	return func(bytes int) {
-		if b.GiveWay != nil && (a.stillPatient() || slices.Contains(a.state.Mirrors, b.Self)) {
-			b.GiveWay(bytes)
-		}
-	}
+// inTurn has each piece of a's copy run in the class that it has by then.
+func (b *Builder) inTurn(a *attempt) func(piece func()) {
+	return func(piece func()) { b.Env.Do(machine.UpkeepUnless(!a.stillPatient()), piece) }
 }
 
 // build makes the attempts. What it builds is durable before anything can be attested
@@ -196,7 +190,7 @@ func (b *Builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside, Patient: a.stillPatient, GiveWay: b.giveWay(a), Fits: a.reservation.Fits, Sound: a.sound,
+		Reached: a.stages.end, Beside: a.beside, Patient: a.stillPatient, InTurn: b.inTurn(a), Fits: a.reservation.Fits, Sound: a.sound,
 	}
 	if !slices.Contains(state.Mirrors, b.Self) {
 		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources, a.stillPatient) }
@@ -286,7 +280,7 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 	target := repair.Target{
 		Shard: cut.Shard, Lo: cut.Lo, Hi: cut.Hi, Seq: cut.Cut.Seq, Epoch: cut.CutEpoch, Past: past,
 		Meta:   codec.Append(nil, &replica.Meta{Position: cut.Cut, Epoch: cut.CutEpoch, IDsFrom: cut.CutEpoch}),
-		Beside: a.beside, Patient: a.stillPatient, GiveWay: b.giveWay(a), Fits: a.reservation.FitsPinned,
+		Beside: a.beside, Patient: a.stillPatient, InTurn: b.inTurn(a), Fits: a.reservation.FitsPinned,
 	}
 	run := func(call repair.Call) error {
 		_, err := repair.Run(b.Store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) {

@@ -259,7 +259,7 @@ func (m *Manager) checkPin(c *Copy, p *pinnedCut) []Job {
 	w.tending = true
 	var err error
 	a, newest := &attempt{state: p.state, slice: c.slice}, false
-	return job(machine.Patient, func() {
+	return job(machine.Upkeep, func() {
 		err = m.builder.checkPinned(a)
 		storedSeq, _ := m.store.StoredSeq(p.state.Shard)
 		newest = storedSeq == p.seq()
@@ -283,7 +283,7 @@ func (m *Manager) copyPin(c *Copy, p *pinnedCut) []Job {
 	a.reservation, a.unreplayed = m.host.Reserve(c), &m.Unreplayed
 	seqs := m.pinnedSeqs(c)
 	m.pinWork.tending = true
-	return job(machine.Patient, func() {
+	return job(machine.Upkeep, func() {
 		m.builder.Store.Pin(a.state.Shard, seqs)
 		a.err = m.builder.copyPinned(a, &a.state, true)
 	}, func() []Job {

@@ -94,7 +94,7 @@ func (s *scrubber) tick(list func() []scrubbed) []Job {
 	s.running, s.dueAt = true, now+min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
 	at := s.next
 	// A piece of small pages is thousands of reads. Writes must not wait for a core meanwhile.
-	return job(machine.Patient, func() { at = s.scrub(versions, at) }, func() []Job {
+	return job(machine.Upkeep, func() { at = s.scrub(versions, at) }, func() []Job {
 		s.running, s.next = false, at
 		s.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
 		return nil

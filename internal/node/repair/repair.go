@@ -52,8 +52,8 @@ type Target struct {
 	Beside int
 	// Patient, unless nil, says whether the peers may now send whole pages when they have time for it.
 	Patient func() bool
-	// GiveWay, unless nil, is called before so many bytes of whole pages are checked and stored. It may wait.
-	GiveWay func(bytes int)
+	// InTurn, unless nil, runs the checking and storing of some whole pages. It may wait first.
+	InTurn func(piece func())
 	// Fits, unless nil, may end the repair with an error. It is given the checked version before any
 	// record is fetched, and again with the size of a large page for as long as more of that comes.
 	Fits func(v *store.Version, pageBytes int64) error
@@ -72,6 +72,9 @@ type Call = func(wire.Message) (wire.Message, error)
 func Run(s *store.Store, t Target, check func(commitment.Vector) error, call Call) (*store.Version, error) {
 	if t.Reached == nil {
 		t.Reached = func(string) {}
+	}
+	if t.InTurn == nil {
+		t.InTurn = func(piece func()) { piece() }
 	}
 	if t.Fits == nil {
 		t.Fits = func(*store.Version, int64) error { return nil }

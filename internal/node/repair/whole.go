@@ -107,9 +107,6 @@ func (r *run) storeWhole(pages []uint32, reply Pending) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.target.GiveWay != nil {
-		r.target.GiveWay(len(m.Data))
-	}
 	got, err := r.replies.read(m.Data)
 	if err != nil {
 		return 0, err
@@ -120,5 +117,6 @@ func (r *run) storeWhole(pages []uint32, reply Pending) (int, error) {
 			pairs = append(pairs, got[i%chunkPages])
 		}
 	}
-	return len(pairs), r.rebuild.PutPages(pages[:len(pairs)], pairs)
+	r.target.InTurn(func() { err = r.rebuild.PutPages(pages[:len(pairs)], pairs) })
+	return len(pairs), err
 }

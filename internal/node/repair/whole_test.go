@@ -241,13 +241,13 @@ func TestRepairsShareOneWindow(t *testing.T) {
 	}
 }
 
-func TestEveryPieceOfACopyGivesWay(t *testing.T) {
+func TestEveryPieceOfACopyTakesATurn(t *testing.T) {
 	s := newSwarm(t)
 	sealed, pieces := s.source.seal(0, puts(0, 0, 900, "value")), 0
-	target := Target{Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq(), Supply: s.relays[4].Supply(4, holders, sharers), GiveWay: func(int) { pieces++ }}
+	target := Target{Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq(), Supply: s.relays[4].Supply(4, holders, sharers), InTurn: func(piece func()) { pieces++; piece() }}
 	target.Lo, target.Hi = sealed.Range()
 	_, err := Run(newNode(t, nil).Store, target, func(commitment.Vector) error { return nil }, s.source.peer(nil))
 	if err != nil || pieces == 0 || pieces != s.chunks {
-		t.Errorf("got %v after %d of %d pieces gave way", err, pieces, s.chunks)
+		t.Errorf("got %v after %d of %d pieces took a turn", err, pieces, s.chunks)
 	}
 }

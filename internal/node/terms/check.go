@@ -26,7 +26,7 @@ func (u *Supply) CheckEarly() {
 		}
 	}
 	for some := range slices.Chunk(states, earlyCheckShards) {
-		u.env.Go(machine.Bulk, func() {
+		u.env.Go(machine.Vital, func() {
 			if err := commitment.Check(some); err != nil {
 				u.env.Log().Error("opening terms were dropped", "error", err)
 			}

@@ -40,7 +40,7 @@ func (u *Supply) MakeLeaves() {
 		}
 		var failed bool
 		work.running = true
-		u.env.Go(machine.Bulk, func() {
+		u.env.Go(machine.Upkeep, func() {
 			failed = state.MakeLeaves(jobLeaves*u.env.Cores(), u.env.Parallel) != nil || state.BareFamilies() == bare
 		}, func() {
 			if work.running = false; failed {

@@ -41,7 +41,7 @@ func (u *Supply) Warm() {
 		return
 	}
 	u.warming = true
-	u.env.Go(machine.Bulk, func() {
+	u.env.Go(machine.Upkeep, func() {
 		_, _ = commitment.Prepare(jobs) // The shard's next batch or read meets the error again.
 	}, func() {
 		for i, s := range shards {

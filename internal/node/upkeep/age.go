@@ -58,7 +58,7 @@ func (u *Upkeep) Age() {
 	}
 	u.pruning = true
 	oldestID, toMend := u.ids.OldestStored(), u.keysToMend()
-	u.env.Go(machine.Bulk, func() {
+	u.env.Go(machine.Upkeep, func() {
 		for _, s := range due {
 			u.store.KeepNotes(s.number, oldestID)
 			u.store.Pin(s.number, s.seqs)

@@ -20,7 +20,7 @@ func (o *Office) followFormerLessors(s *ledger.State) {
 		}
 		o.asking[p] = true
 		var shown uint64
-		o.env.Go(machine.Patient, func() { shown = wire.ShownEpoch(o.config.Ask(p, new(wire.StatementRequest))) }, func() {
+		o.env.Go(machine.Urgent, func() { shown = wire.ShownEpoch(o.config.Ask(p, new(wire.StatementRequest))) }, func() {
 			if delete(o.asking, p); shown >= lingering[p] {
 				o.amend(wire.ArchiveChange{From: p, Shown: shown})
 			}

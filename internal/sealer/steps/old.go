@@ -35,7 +35,7 @@ func (o *Old) Offer(env machine.Env, seal *ledger.Seal, state *ledger.State, roo
 	var steps []verify.ClockStep
 	through, whole := state.StepsFrom, false
 	o.reading = true
-	env.Go(machine.Patient, func() { steps, whole = List(roots, through, interval) }, func() {
+	env.Go(machine.Upkeep, func() { steps, whole = List(roots, through, interval) }, func() {
 		o.reading, o.found, o.steps = false, whole, steps
 	})
 }

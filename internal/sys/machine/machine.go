@@ -39,39 +39,38 @@ type Sleeper interface {
 	TickDue() time.Duration
 }
 
-// A Class says what a job spends its time on.
+// A Class says what a job is for, and so when it runs. See package sched.
 type Class uint8
 
-// The classes of job.
+// The classes of job. All but Urgent yield to reads, and give up their turn while they sleep or wait for a peer.
 const (
-	// Urgent jobs start at once: fsyncs, requests to peers, and short
-	// computations that something is waiting for.
+	// Urgent jobs take no turn: fsyncs, requests to peers, and short computations that something is waiting for.
 	Urgent Class = iota
-	// Bulk jobs compute, and wait their turn for a bounded number of cores.
-	Bulk
-	// Patient jobs start at once, as they often wait for peers, but yield to reads as Bulk ones do.
-	Patient
-	// Pressing jobs are Bulk ones that have waited too long. They start at once, and do not yield.
-	Pressing
+	// Batch jobs compute and store writes. They start at once, so their callers bound them.
+	Batch
+	// Vital jobs are upkeep that service waits for. They share with the batches.
+	Vital
+	// Upkeep is work that nobody waits for. It has a small share, and whatever the others leave.
+	Upkeep
+	// Classes is how many there are.
+	Classes
 )
 
-// The classes by what they are for.
-const (
-	// Batch is the computing of writes.
-	Batch = Bulk
-	// Upkeep is work that nobody waits for.
-	Upkeep = Patient
-	// Vital is upkeep that service waits for.
-	Vital = Pressing
-)
-
-// ClassFor returns the class of a job that must start at once, and goes through so many bytes of writes.
+// ClassFor returns the class of a job that goes through so many bytes of writes.
 // Yielding takes a change of threads, which is worth it only for work of a millisecond or so.
 func ClassFor(bytes int64) Class {
 	if bytes < 128<<10 {
 		return Urgent
 	}
-	return Patient
+	return Batch
+}
+
+// UpkeepUnless returns Vital if service waits for some upkeep, and otherwise Upkeep.
+func UpkeepUnless(vital bool) Class {
+	if vital {
+		return Vital
+	}
+	return Upkeep
 }
 
 // Env is the world as a Machine sees it.
@@ -103,7 +102,8 @@ type Env interface {
 
 	// Go runs work off the loop, and then done on the loop. Loop only.
 	Go(class Class, work, done func())
-	// Do runs a piece of work in a class, and waits for it. Inside Urgent jobs and Answer only.
+	// Do runs piece in a turn of a class, and waits for it. A job that has a turn
+	// gives that up first, and goes on in the new one. Never on the loop.
 	Do(class Class, piece func())
 	// Parallel calls f(0) to f(n-1) on as many cores as there are, and waits.
 	// Inside jobs only.

@@ -3,23 +3,25 @@ package priority
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A Pool runs work on threads that yield to the process's others. It is safe for concurrent use.
+// A Pool runs work on threads of its own, which yield to the process's others. It is safe for concurrent use.
 type Pool struct {
 	maxIdle int
-	cpu     atomic.Int64 // nanoseconds
+	yields  bool
 
 	mu   sync.Mutex
 	idle []chan func() // the last has the warmest cache
 }
 
 // NewPool returns a Pool in which so many threads stay for later work, since they could serve nothing else.
-func NewPool(maxIdle int) *Pool { return &Pool{maxIdle: maxIdle} }
+func NewPool(maxIdle int) *Pool { return &Pool{maxIdle: maxIdle, yields: true} }
+
+// NewPlainPool is NewPool for threads that do not yield.
+func NewPlainPool(maxIdle int) *Pool { return &Pool{maxIdle: maxIdle} }
 
 // Go starts work at once.
 func (p *Pool) Go(work func()) {
@@ -33,20 +35,14 @@ func (p *Pool) Go(work func()) {
 	}
 }
 
-// CPU returns the CPU time of the work that has ended.
-func (p *Pool) CPU() time.Duration { return time.Duration(p.cpu.Load()) }
-
 // serve takes a thread for good. A priority cannot be raised again, so the thread ends with it.
 func (p *Pool) serve(work func()) {
-	if runtime.LockOSThread(); enabled.Load() {
+	if runtime.LockOSThread(); p.yields && enabled.Load() {
 		lowerThread()
 	}
-	next, before := make(chan func(), 1), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
-	for ; ; work = <-next {
-		work()
-		now := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
-		p.cpu.Add(int64(now - before))
-		if before = now; !p.keep(next) {
+	defer enrol()()
+	for next := make(chan func(), 1); ; work = <-next {
+		if work(); !p.keep(next) {
 			return
 		}
 	}

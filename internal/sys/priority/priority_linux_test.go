@@ -83,19 +83,54 @@ func offFirstThread(run func()) {
 	other.Wait()
 }
 
-func TestAPoolCountsWorkAndNotWaits(t *testing.T) {
+func TestAThreadsClockCountsWorkAndNotWaits(t *testing.T) {
 	const work = 5 * time.Millisecond
-	pool := NewPool(0)
-	pool.Go(func() {
+	worked, read := make(chan *Thread), make(chan struct{})
+	defer close(read)
+	NewPool(0).Go(func() {
 		time.Sleep(40 * work)
 		for end := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) + work; cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) < end; {
 			continue
 		}
+		worked <- CurrentThread()
+		<-read
 	})
-	for pool.CPU() == 0 {
-		time.Sleep(work)
-	}
-	if got := pool.CPU(); got < work || got > 40*work || got > ProcessCPU() {
+	if got := (<-worked).CPU(); got < work || got > 40*work || got > ProcessCPU() {
 		t.Errorf("got %v of the process's %v, want about %v", got, ProcessCPU(), work)
+	}
+}
+
+func TestThreadsThatShareACoreWaitForIt(t *testing.T) {
+	const work, threads = 20 * time.Millisecond, 3
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threads + 1))
+	var allowed, one unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	for core := 0; one.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			one.Set(core)
+		}
+	}
+	var pinned sync.WaitGroup
+	pinned.Add(threads)
+	waits := make(chan time.Duration)
+	for range threads {
+		NewPool(0).Go(func() {
+			if err := unix.SchedSetaffinity(0, &one); err != nil {
+				t.Error(err)
+			}
+			pinned.Done()
+			pinned.Wait()
+			thread := CurrentThread()
+			thread.Waited()
+			for end := thread.CPU() + work; thread.CPU() < end; {
+				continue
+			}
+			waits <- thread.Waited()
+		})
+	}
+	if got := <-waits + <-waits + <-waits; got < work || CurrentThread() != nil {
+		t.Errorf("they waited for %v in all, want at least %v", got, work)
 	}
 }

@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -46,6 +47,21 @@ func quickenThreads() bool {
 func lowerThread() {
 	nice := min(processNice+yieldNice, maxNice)
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(longSlice)}, 0)
+}
+
+func threadID() int { return unix.Gettid() }
+
+// threadCPU names the clock as pthread_getcpuclockid does.
+func threadCPU(id int) time.Duration {
+	const perThreadRuntime = 6
+	return cpuTime(int32(^id<<3 | perThreadRuntime))
+}
+
+// threadWaited returns zero if the kernel does not tell.
+func threadWaited(id int) (waited time.Duration) {
+	stat, _ := os.ReadFile("/proc/self/task/" + strconv.Itoa(id) + "/schedstat")
+	_, _ = fmt.Sscan(string(stat), new(int64), &waited)
+	return waited
 }
 
 // relaxTimers lets the kernel wake the process's threads a millisecond late. Go's monitor

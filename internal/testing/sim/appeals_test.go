@@ -122,7 +122,7 @@ func TestABackupThatMiscomputesAnOutcomeDoesNotTellIt(t *testing.T) {
 func TestAPrimaryInTroubleIsNotTakenForACensor(t *testing.T) {
 	slow := func(c *cluster, nodes []*process, d time.Duration) {
 		for _, p := range nodes {
-			p.BulkTime = d
+			p.BatchTime = d
 		}
 		c.submit(1, c.newWrite(keyName(1)))
 		c.Run(c.interval)

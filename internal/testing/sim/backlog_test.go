@@ -197,7 +197,7 @@ func TestT10HalvedEpochsStarveNoSlowShard(t *testing.T) {
 	c := scenario(t, usualEpochs(apart))
 	c.halveEpochs()
 	c.seals(4)
-	c.nodes[0].BulkTime = c.interval * 6 / 10
+	c.nodes[0].BatchTime = c.interval * 6 / 10
 	x := c.crossTxn()
 	for i := 0; i < 10 && !x.decided(); i++ {
 		c.submitTxn(x)

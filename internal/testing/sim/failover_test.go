@@ -215,7 +215,7 @@ func TestNodesThatAreAllBehindKeepTheirPrimaries(t *testing.T) {
 	c := scenario(t, l)
 	c.seals(hurryRest)
 	for _, p := range c.nodes {
-		p.CoreCount, p.BulkTime = 1, 12*time.Second
+		p.CoreCount, p.BatchTime = 1, 12*time.Second
 	}
 	c.startWriting(c.interval / 16)
 	generation := c.shard().Generation
@@ -231,7 +231,7 @@ func TestNodesThatAreAllBehindKeepTheirPrimaries(t *testing.T) {
 		t.Error("no batch grew too old")
 	}
 	for _, p := range c.nodes {
-		p.BulkTime = 0
+		p.BatchTime = 0
 	}
 	c.writeGap = 0
 	c.finish()
@@ -239,7 +239,7 @@ func TestNodesThatAreAllBehindKeepTheirPrimaries(t *testing.T) {
 
 func TestAPrimaryThatAloneIsBehindFailsOver(t *testing.T) {
 	c := scenario(t, oneShard)
-	c.nodes[0].BulkTime = patience
+	c.nodes[0].BatchTime = patience
 	c.startWriting(c.interval / 4)
 	c.awaitPrimary(2, 3)
 }

@@ -2,14 +2,13 @@ package sim
 
 import (
 	"iter"
-	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // A job is a coroutine that runs one piece of a boot's work after another. They
@@ -21,6 +20,7 @@ type job struct {
 
 	boot       *boot
 	work, done func()
+	turn       *sched.Turn // nil unless it has one
 	// syncFailed says that one of its fsyncs failed.
 	syncFailed bool
 }
@@ -31,30 +31,15 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 		return
 	}
 	w := b.world
-	wait := w.UpTo(b.JobTime)
-	if b.CheckTime > 0 && strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "checkPiece") {
-		wait += b.CheckTime
-	}
-	switch class {
-	case machine.Bulk:
-		wait += b.BulkTime + b.YieldTime
-	case machine.Patient:
-		wait += b.PatientTime
-	case machine.Pressing:
-		wait += b.BulkTime
-	}
-	w.After(wait, func() {
+	w.After(w.UpTo(b.JobTime), func() {
 		b.loop(func() {
 			j := w.idleJob()
-			j.boot, j.work, j.done, j.syncFailed = b, work, done, false
+			j.boot, j.work, j.done, j.syncFailed = b, func() { j.do(class, work) }, done, false
 			b.jobs = append(b.jobs, j)
 			j.resume()
 		})
 	})
 }
-
-// Do implements machine.Env.
-func (b *boot) Do(_ machine.Class, piece func()) { piece() }
 
 func (w *World) idleJob() *job {
 	if n := len(w.idle); n > 0 {
@@ -75,6 +60,7 @@ func (w *World) idleJob() *job {
 
 func (j *job) finish() {
 	b, w := j.boot, j.boot.world
+	j.leaveTurn()
 	b.jobs = slices.DeleteFunc(b.jobs, func(other *job) bool { return other == j })
 	w.idle = append(w.idle, j)
 	if b.ended.Load() || j.done == nil {
@@ -121,7 +107,10 @@ func (j *job) awaitSync(name string) {
 }
 
 // Sleep implements machine.Env.
-func (b *boot) Sleep(d time.Duration) { b.world.running.sleep(d) }
+func (b *boot) Sleep(d time.Duration) {
+	j := b.world.running
+	j.aside(func() { j.sleep(d) })
+}
 
 // Call implements machine.Env.
 func (b *boot) Call(to wire.Peer, request wire.Message) (wire.Message, error) {
@@ -150,7 +139,7 @@ func (b *boot) Begin(to wire.Peer, request wire.Message) func() (wire.Message, e
 	return func() (wire.Message, error) {
 		// No job is running when a test asks the machine directly.
 		if j := b.world.running; j != nil && !came {
-			j.await(func(wake func()) { waiting = append(waiting, wake) })
+			j.aside(func() { j.await(func(wake func()) { waiting = append(waiting, wake) }) })
 		}
 		return reply, err
 	}

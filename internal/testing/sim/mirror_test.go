@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -154,78 +153,6 @@ func TestAMirrorThatReturnsBeforeItDroppedTheShardGetsItsBatches(t *testing.T) {
 	c.seals(6)
 	c.servesNewest([]wire.Peer{mirror.ID}, repairs)
 	c.finish()
-}
-
-// readFor keeps a member's only shard hot. Paced reads sleep in real time, so they are few.
-func (c *cluster) readFor(member *reads.Service, d time.Duration) {
-	const gap = time.Second / 4
-	for ; d > 0; d -= gap {
-		for i := 0; i < 2 || i < 100 && !member.Paced(); i++ {
-			_, _ = member.Key(nil, member.Newest().Epoch-1, keyName(0)) // A refusal counts too.
-		}
-		c.Run(gap)
-	}
-}
-
-func TestAMembersReadersGiveWayUntilTheMirrorsHaveCopied(t *testing.T) {
-	for name, step := range map[string]struct {
-		jobTime time.Duration // of one mirror
-		crowded bool
-		// From the grant, the readers are held back at paced, unless that is zero, and not at free.
-		paced, free time.Duration
-	}{
-		"cores to spare":          {time.Hour, false, 0, time.Second},
-		"quick mirrors":           {time.Millisecond, true, 0, 2 * time.Second},
-		"a mirror that is frozen": {time.Hour, true, 5 * time.Second, 8 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := unmirrored(t)
-			c.nodes[len(c.nodes)-1].JobTime = step.jobTime
-			member := c.process(c.shard().Members[1]).node().Reads()
-			c.readFor(member, time.Second)
-			if c.crowded = step.crowded; !member.Hot(0) || member.Paced() {
-				t.Fatalf("before the grant, hot is %v and paced %v", member.Hot(0), member.Paced())
-			}
-			c.Send(c.shard().Primary, c.sealers[0].ID, c.overrunReport())
-			if c.readFor(member, step.paced); step.paced > 0 && !member.Paced() {
-				t.Errorf("after %v the readers do not give way", step.paced)
-			}
-			if c.readFor(member, step.free-step.paced); member.Paced() {
-				t.Errorf("after %v the readers still give way", step.free)
-			}
-		})
-	}
-}
-
-func TestReadersDoNotGiveWayForEverToAMirrorWhoseCopiesFail(t *testing.T) {
-	c := unmirrored(t)
-	mirror, member := c.nodes[len(c.nodes)-1], c.process(c.shard().Members[1]).node().Reads()
-	c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
-		switch m.(type) {
-		case *wire.RepairWhole, *wire.RepairRecords:
-			return to == mirror.ID
-		}
-		return false
-	}
-	c.readFor(member, time.Second)
-	// The load lasts, so the planner keeps the mirrors that it first gives.
-	c.crowded, c.onSend = true, func(from, _ wire.Peer, m wire.Message) {
-		if slices.Contains(c.shard().Members, from) {
-			feignOverrun(m, 0)
-		}
-	}
-	if c.readFor(member, 5*time.Second); !member.Paced() {
-		t.Fatal("the readers do not give way at first")
-	}
-	c.readFor(member, 26*time.Second)
-	for second := 32; second < 60; second++ {
-		if c.readFor(member, time.Second); member.Paced() {
-			t.Fatalf("%d s after the grant the readers still give way", second)
-		}
-	}
-	if !slices.Contains(c.shard().Mirrors, mirror.ID) || mirror.node().Status().Unready != 1 {
-		t.Error("the mirror has stopped trying, so nothing was tested")
-	}
 }
 
 func TestBackupsAreSentTheirPrimarysTerms(t *testing.T) {

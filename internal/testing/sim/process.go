@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // dawn is the true time of day at which a world begins.
@@ -41,12 +42,12 @@ type Process struct {
 	DriftPercent int
 	// CoreCount is how many cores it believes it has.
 	CoreCount int
-	// BulkTime is how much longer each Bulk job takes, as on cores that have too much to do.
-	BulkTime time.Duration
-	// YieldTime is how much longer still, unless it is Pressing, as beside readers who take most of the cores.
+	// BatchTime is how long each Batch job computes, as on cores that have too much to do.
+	BatchTime time.Duration
+	// YieldTime is how much longer it takes unless it is overdue, as beside a program that takes most of the cores.
 	YieldTime time.Duration
-	// PatientTime is how much longer each Patient job takes.
-	PatientTime time.Duration
+	// UpkeepTime is how long each Upkeep or Vital job computes.
+	UpkeepTime time.Duration
 	// CheckTime is how much longer each piece of the check after a start takes.
 	CheckTime time.Duration
 	// JobTime bounds how long a job waits for a core, and again for the loop.
@@ -168,6 +169,9 @@ func (p *Process) Go(work, done func()) { p.boot.Go(machine.Urgent, work, done) 
 // A boot that has ended keeps a private copy of the disk and reaches nobody. Its
 // jobs then run to their ends unseen, so that its files can be closed.
 type boot struct {
+	jobTurns *sched.Turns
+	turnsDue time.Duration // when they are next advanced
+
 	*Process
 	machine, first machine.Machine
 	started        time.Duration

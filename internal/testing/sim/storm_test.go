@@ -84,7 +84,7 @@ func (c *costly) work() {
 	for _, p := range c.nodes {
 		b := c.owed[p.ID]
 		b.core, b.disk = min(max(0, b.core-costStep), 4*c.interval), max(0, b.disk-costStep)
-		p.BulkTime, p.Disk.SyncTime = b.core/2, b.disk/2
+		p.BatchTime, p.Disk.SyncTime = b.core/2, b.disk/2
 		if b.core > c.interval && c.Now() >= b.stalledUntil && c.Chance(1) {
 			stall := c.UpTo(b.core)
 			b.stalledUntil = c.Now() + stall

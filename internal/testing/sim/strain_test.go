@@ -10,13 +10,13 @@ import (
 
 // These stories are of the ways in which an overload once fed itself after a fault.
 
-func sixBusyShards(t *testing.T, bulkTime, yieldTime time.Duration) *cluster {
+func sixBusyShards(t *testing.T, batchTime, yieldTime time.Duration) *cluster {
 	l := oneShard
 	l.shards = 6
 	c := scenario(t, l)
 	c.seals(hurryRest)
 	for _, p := range c.nodes {
-		p.CoreCount, p.BulkTime, p.YieldTime = 1, bulkTime, yieldTime
+		p.CoreCount, p.BatchTime, p.YieldTime = 1, batchTime, yieldTime
 	}
 	c.startWriting(c.interval / 16)
 	return c
@@ -58,7 +58,7 @@ func TestNewGenerationsForOverloadedPrimariesHurryNoOtherShardsCut(t *testing.T)
 		}
 	}
 	for _, p := range c.nodes {
-		p.BulkTime = c.interval * 6 / 10
+		p.BatchTime = c.interval * 6 / 10
 	}
 	epoch := c.justAfterASeal()
 	generation := c.shard().Generation

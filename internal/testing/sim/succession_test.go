@@ -174,7 +174,7 @@ func TestABusyPrimaryOrdersAnAppealBeforeLaterWrites(t *testing.T) {
 	l := oneShard
 	l.memoryBytes = 32 << 20
 	c := scenario(t, l)
-	c.nodes[0].PatientTime = 5 * time.Second
+	c.nodes[0].UpkeepTime = 5 * time.Second
 	w := c.newWrite(keyName(0), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 256<<10)...) })
 	c.Run(c.interval)
 	c.appeal(w, 2, 3)
@@ -190,13 +190,13 @@ func TestNoPrimaryIsBannedForOffersThatAllAreTooSlowToMake(t *testing.T) {
 	c := scenario(t, usualEpochs(oneShard))
 	x := c.newTxn(putOp(2), putOp(3))
 	for _, p := range c.nodes {
-		p.BulkTime = 12 * time.Second
+		p.BatchTime = 12 * time.Second
 	}
 	c.Run(c.interval)
 	c.appealTxn(x)
 	c.Run(30 * time.Second)
 	for _, p := range c.nodes {
-		p.BulkTime = 0
+		p.BatchTime = 0
 	}
 	c.Run(20 * time.Second)
 	c.awaitPrimary(1)

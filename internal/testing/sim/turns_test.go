@@ -98,11 +98,11 @@ func TestT10TransactionsKeepUpBesideRepeatedStalls(t *testing.T) {
 	s.Narrow = nil
 	for range 4 {
 		for _, p := range s.nodes {
-			p.BulkTime = s.interval
+			p.BatchTime = s.interval
 		}
 		sealed = s.run(1, load)
 		for _, p := range s.nodes {
-			s.After(s.interval*3/4, func() { p.BulkTime = 0 })
+			s.After(s.interval*3/4, func() { p.BatchTime = 0 })
 		}
 		sealed += s.run(3, load)
 	}
@@ -118,9 +118,9 @@ func TestT10APartThatWasLeftOverIsInTheNextBatch(t *testing.T) {
 	c.submitTxn(other)
 	c.submitTxn(x, 2)
 	c.await("the seal", func() bool { return other.epoch != 0 })
-	c.nodes[0].BulkTime = c.interval * 88 / 100
+	c.nodes[0].BatchTime = c.interval * 88 / 100
 	c.Run(c.interval / 5)
-	c.nodes[0].BulkTime = 0
+	c.nodes[0].BatchTime = 0
 	c.submitTxn(x, 0)
 	c.submitTxn(c.newTxn(putOp(lowKey + 20)))
 	if c.awaitAnswers(x, 2); x.epoch != sent+2 {

@@ -45,8 +45,7 @@ type gatherer struct {
 	poller   *epoll.Poller
 	pauser   pauser
 	pause    *epoll.Timer // for the worker that may wait
-	strain   strain
-	threads  int // that may run Go code at once
+	threads  int          // that may run Go code at once
 	lookout  lookout
 	stopped  chan struct{}
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // A repeater replies with the query. The path says which of its methods is to.
@@ -24,6 +25,8 @@ type repeater struct {
 }
 
 const bigBytes = 10_000
+
+func (*repeater) Gate() *sched.Gate { return nil }
 
 func (h *repeater) Cores() int { return 1 + cap(h.held) }
 

@@ -24,6 +24,8 @@ const (
 	usualHeadBytes = 1 << 10
 	// maxEmptyLines are passed over before a request. Some clients send one after a body.
 	maxEmptyLines = 4
+	// mostCharged is more than HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
+	mostCharged = 100 * time.Microsecond
 )
 
 // A Server serves HTTP/1.0 and 1.1. All its fields are required.
@@ -182,6 +184,9 @@ func (s *Server) serveRequest(c *conn) bool {
 	w, began := &c.reply, time.Now()
 	if !serves(c.writeBy, began, s.ReplyTimeout) {
 		_ = c.SetWriteDeadline(began.Add(s.ReplyTimeout))
+	}
+	if shortcut, ok := s.Handler.(Shortcut); ok && c.tls == nil {
+		defer func() { shortcut.Gate().Charge(1, min(time.Since(began), mostCharged)) }()
 	}
 	data, headBytes := c.buffered()
 	if headBytes == 0 {

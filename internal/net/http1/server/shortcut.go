@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // This file answers the simplest requests without an http.Request, a URL or a map of
@@ -31,6 +33,8 @@ type Shortcut interface {
 	ServeRound(requests []*ShortRequest, haste Haste)
 	// Cores returns how many calls of ServeRound are worth running at once.
 	Cores() int
+	// Gate returns the one that is charged for the port's requests, and that paces its rounds. It may be nil.
+	Gate() *sched.Gate
 }
 
 // A Haste says how long ServeRound may take.
@@ -54,9 +58,10 @@ type ShortRequest struct {
 	Began       time.Time
 	Behind      time.Duration // for how long the port has had more requests than it could take
 
-	// Unless Fields is empty, they are the lines of a reply of status 200, each with its
-	// CRLF, and Reply is its body. Both come empty, with room to append to.
+	// Unless Fields is empty, they are the lines of a reply, each with its CRLF, and Reply is its
+	// body. Both come empty, with room to append to. Its status is 200, or with Shed 429.
 	Fields, Reply []byte
+	Shed          bool
 	// Handler, unless nil, serves the request in place of the server's.
 	Handler http.Handler
 	// Done, if ServeShort sets it, is called when the request is over, even if it never reaches Handler.
@@ -145,7 +150,11 @@ func (r *ShortRequest) empty() {
 // take removes the request from its connection's buffer, and returns the whole reply.
 func (r *ShortRequest) take() []byte {
 	_, _ = r.conn.in.Discard(r.headBytes + len(r.Body)) // They are in the buffer.
-	out := append(append(r.out[:0], "HTTP/1.1 200 OK\r\nDate: "...), dateAt(r.Began)...)
+	status := "HTTP/1.1 200 OK\r\nDate: "
+	if r.Shed {
+		status = "HTTP/1.1 429 Too Many Requests\r\nDate: "
+	}
+	out := append(append(r.out[:0], status...), dateAt(r.Began)...)
 	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(r.Reply)), 10)
 	out = append(append(out, "\r\n"...), r.Fields...)
 	r.out = append(append(out, "\r\n"...), r.Reply...)

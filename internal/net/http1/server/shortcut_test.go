@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // A greeter is testHandler with a shortcut for the paths / and /echo.
@@ -36,6 +38,7 @@ func (h *greeter) ServeShort(b *ShortRequest) {
 }
 
 func (h *greeter) ServeRound([]*ShortRequest, Haste) {}
+func (*greeter) Gate() *sched.Gate                   { return nil }
 func (h *greeter) Cores() int                        { return 1 }
 
 func repliesOf(h http.Handler, sent string) []string {

@@ -13,6 +13,10 @@ import (
 func (g *gatherer) work() {
 	w := &worker{gatherer: g, restedAt: time.Now(), caughtUpAt: time.Now()}
 	for w.done = w.poll; w.next(); {
+		gate := g.shortcut.Gate()
+		if delay := gate.Delay(); delay > 0 {
+			time.Sleep(delay)
+		}
 		now := time.Now()
 		if !w.full {
 			w.caughtUpAt = now
@@ -22,9 +26,8 @@ func (g *gatherer) work() {
 			runtime.Gosched()
 		}
 		w.pausing = g.pauser.note(len(w.events), now)
-		rest := g.runRound(w.events, now, max(now.Sub(w.caughtUpAt), g.strain.lasted()))
-		ended := time.Now()
-		g.strain.note(now, ended, min(g.mostWorkers(), runtime.NumCPU()))
+		rest := g.runRound(w.events, now, now.Sub(w.caughtUpAt))
+		gate.Charge(len(w.events), time.Since(now))
 		if rest != nil && (w.full || now.Sub(w.restedAt) > shortStreak) {
 			g.spawn(rest.answerSoon)
 		} else if rest != nil && !g.stepAside(rest) {

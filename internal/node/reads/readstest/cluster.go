@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -37,6 +38,7 @@ type Options struct {
 	Window      uint64
 	LogEpochs   uint64
 	MemoryBytes int64 // of each read path and of each store
+	Gate        *sched.Gate
 }
 
 // A Cluster is a registry in one process. Its methods must not overlap, but
@@ -159,7 +161,7 @@ func (c *Cluster) must(err error) {
 func (c *Cluster) Restart(n *Node) {
 	var err error
 	n.Reads, err = reads.New(reads.Config{
-		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.ask,
+		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.ask, Gate: c.options.Gate,
 		Statements: &n.Statements, FS: n.Disk, Dir: PastDir, LogEpochs: c.options.LogEpochs,
 		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()+c.stepped.Load()) },
 		Uptime:  func() time.Duration { return time.Duration(c.elapsed.Load() + c.suspended.Load()) },

@@ -1,0 +1,49 @@
+package priority
+
+import (
+	"sync"
+	"time"
+)
+
+// A Thread is one of a [Pool]'s. A nil one has used nothing.
+type Thread struct {
+	id     int
+	waited time.Duration // in all, at the last call of Waited
+}
+
+// poolThreads has each *Thread by its id.
+var poolThreads sync.Map
+
+// CurrentThread returns the caller's, or nil unless the caller is a Pool's work and the system tells threads apart.
+func CurrentThread() *Thread {
+	t, _ := poolThreads.Load(threadID())
+	thread, _ := t.(*Thread)
+	return thread
+}
+
+// enrol makes the caller's locked thread known, until the function that it returns is called.
+func enrol() (forget func()) {
+	id := threadID()
+	if id != 0 {
+		poolThreads.Store(id, &Thread{id: id})
+	}
+	return func() { poolThreads.Delete(id) }
+}
+
+// CPU returns the CPU time that a living thread has used.
+func (t *Thread) CPU() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return threadCPU(t.id)
+}
+
+// Waited returns for how long a living thread has waited for a core since the last call. Calls must not overlap.
+func (t *Thread) Waited() time.Duration {
+	if t == nil {
+		return 0
+	}
+	before := t.waited
+	t.waited = max(before, threadWaited(t.id))
+	return t.waited - before
+}

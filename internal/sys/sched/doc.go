@@ -1,0 +1,14 @@
+// Package sched owns a process's cores and disk. It divides them among three kinds of work, each of
+// which has a share and lends what it leaves (journal/scheduler.md).
+//
+//	batches, and upkeep that service waits for   60% of each core that they want
+//	reads                                        30%
+//	other upkeep                                 10%
+//
+// The kernel does the fine work. Jobs run on threads that yield, so a read starts at once, in this process
+// or any other. The scheduler only measures what each kind has had, and decides when more may begin.
+//
+// [Turns] decides that for jobs. It has no clock and no threads, so the simulation runs it too.
+// A [Scheduler] runs the jobs of a real process, and its [Gate] holds reads back while jobs are behind.
+// With no job waiting, nothing here sets a timer or makes a system call.
+package sched
