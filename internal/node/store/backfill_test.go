@@ -123,9 +123,9 @@ func TestABackfillDoesNotRevivePastAnOverflowFile(t *testing.T) {
 	write := func(writes []wire.Write) {
 		own, versions = seal(t, s, own, writes), append(versions, seal(t, peer, versions[len(versions)-1], writes))
 	}
-	compaction := func(pins ...uint64) {
+	compaction := func(key int, pins ...uint64) {
 		for range 4 {
-			write(puts(0, 1, large[len(versions):]))
+			write(puts(key, key+1, large[len(versions):]))
 		}
 		s.Pin(0, pins)
 		s.Prune(0, own.Seq(), nil)
@@ -138,8 +138,8 @@ func TestABackfillDoesNotRevivePastAnOverflowFile(t *testing.T) {
 	own = s.Newest(0)
 	write([]wire.Write{{Key: numbered(0), Delete: true}})
 	write(puts(2, 3, []byte("b")))
-	compaction(3, 4)
-	compaction(3)
+	compaction(1, 3, 4)
+	compaction(0, 3)
 	s = openStore(t, fs, options)
 	s.Pin(0, []uint64{3, 5})
 	check(t, copyVersion(s, s.Backfill, peer, versions[5]))
