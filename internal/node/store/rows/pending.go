@@ -23,7 +23,11 @@ type pending struct {
 	spills []*spill // oldest first
 	// spillFile, unless nil, takes the next spill too.
 	spillFile *disk.File
+	tally
+}
 
+// A tally sums some pending rows up.
+type tally struct {
 	// count is that of the rows, and logBytes what they take in the log with their values.
 	count, logBytes int64
 	// garbageBytes is the size of the records that these rows replace.
@@ -73,7 +77,7 @@ func positionOf(r Row) seglog.Position {
 	return seglog.Position(binary.LittleEndian.Uint64(r[r.Size():]))
 }
 
-func (p *pending) empty() bool { return p.count == 0 }
+func (p *tally) empty() bool { return p.count == 0 }
 
 func (p *memory) chunkOf(r ref) *chunk { return &p.chunks[r%(1<<placeBits)>>offsetBits] }
 
@@ -91,10 +95,14 @@ func (p *memory) keyBits(key []byte) uint64 {
 
 // add takes a row whose value, or where that would be, is at a Position.
 func (p *pending) add(r Row, at seglog.Position) {
+	p.memory.add(r, at)
+	p.note(r, at)
+}
+
+func (p *tally) note(r Row, at seglog.Position) {
 	if p.empty() {
 		p.oldest, p.minSeq = at, MaxSeq
 	}
-	p.memory.add(r, at)
 	p.count, p.logBytes = p.count+1, p.logBytes+int64(r.Size()+r.ValueBytes())
 	p.oldest, p.newest, p.minSeq = min(p.oldest, at), max(p.newest, at), min(p.minSeq, r.Seq())
 	p.maxSeq = max(p.maxSeq, r.Seq())

@@ -16,7 +16,7 @@ import (
 // to free the memory of a few rows. A spill writes just those rows, and their values stay in the log.
 // The price is one more read for each spill, whenever a page of that part comes from the disk.
 //
-// A spill stands in for memory, and is never the only copy. It is not synced, and no start reads it. If it
+// A spill stands in for memory, and is never the only copy. It is not synced, and no start reads it, unless it lies in a hint file. If it
 // is damaged or unreadable, its rows are taken from the log again, and no compaction of its part goes on before that.
 
 // A spill has some pending rows of a part, in key order and each followed by its Position. They are the
@@ -27,6 +27,8 @@ type spill struct {
 	oldest, newest seglog.Position
 	// lastSeq is the last batch whose rows count.
 	lastSeq uint64
+	// hint is the hint file that it lies in, or nil.
+	hint *hintFile
 }
 
 const (
@@ -87,46 +89,75 @@ func (f *compaction) spill() error {
 
 func (f *compaction) writeSpill(p *pending) (*spill, error) {
 	const rowsAhead = 12
-	t := &spill{oldest: p.newest, lastSeq: MaxSeq}
-	t.number, t.fences, t.firstEnd = f.db.lastSpill.Add(1), slices.Clone(f.lo), uint32(len(f.lo))
 	// To make a file can cost more than to fill it, so a part's spills share one.
-	var w *disk.Writer
+	number := f.db.lastSpill.Add(1)
+	var file *disk.Writer
 	var err error
 	if p.spillFile == nil {
-		w, err = f.db.scratch.Create(fmt.Sprintf("%016x", t.number) + spillSuffix)
+		file, err = f.db.scratch.Create(fmt.Sprintf("%016x", number) + spillSuffix)
 	} else {
-		w, err = p.spillFile.Extend()
+		file, err = p.spillFile.Extend()
 	}
 	if err != nil {
-		return t, err
+		return new(spill), err
 	}
-	t.file, f.rows = w.File, f.rows[:0]
-	b := block{minSeq: MaxSeq}
-	endBlock := func(hi []byte) {
-		t.fences = append(t.fences, hi...)
-		b.at, b.headBytes, b.headSum, b.fenceEnd = w.Offset(), uint32(len(f.rows)), disk.Sum(f.rows), uint32(len(t.fences))
-		w.Write(f.rows)
-		if t.blocks = append(t.blocks, b); f.set.keepsOffsets.Load() {
-			f.db.noteOffsets(&t.table, len(t.blocks)-1, f.rows, positionBytes, func() int64 { return p.memoryBytes })
+	w := newSpillWriter(file, f.lo, f.rows)
+	t := w.spill
+	if t.number = number; f.set.keepsOffsets.Load() {
+		w.wrote = func() {
+			f.db.noteOffsets(&t.table, len(t.blocks)-1, w.rows, positionBytes, func() int64 { return p.memoryBytes })
 		}
-		b, f.rows = block{minSeq: MaxSeq}, f.rows[:0]
 	}
 	p.sort()
-	var last []byte
 	for i, r := range p.index {
 		p.prefetch(p.index[min(i+rowsAhead, len(p.index)-1)])
-		row := p.row(r)
-		if len(f.rows) >= spillBlockBytes && !bytes.Equal(last, row.Key()) {
-			endBlock(page.Fence(last, row.Key()))
-		}
-		f.rows, last = append(f.rows, row[:row.Size()+positionBytes]...), row.Key()
-		t.oldest, t.newest = min(t.oldest, positionOf(row)), max(t.newest, positionOf(row))
-		b.minSeq, b.maxSeq = min(b.minSeq, row.Seq()), max(b.maxSeq, row.Seq())
+		w.add(p.row(r))
 	}
-	endBlock(f.hi)
+	w.endBlock(f.hi)
 	t.prepare()
 	f.db.trimOffsets(&t.table)
-	return t, w.Finish()
+	f.rows = w.rows
+	return t, file.Finish()
+}
+
+// A spillWriter cuts pending rows, which come in key order, into the blocks of a spill.
+type spillWriter struct {
+	file  *disk.Writer
+	spill *spill
+	// wrote, unless nil, is called when rows are a whole block.
+	wrote func()
+	block block
+	rows  []byte
+	last  int // where the last of them starts
+}
+
+func newSpillWriter(file *disk.Writer, lo, room []byte) *spillWriter {
+	t := &spill{oldest: ^seglog.Position(0), lastSeq: MaxSeq}
+	t.file, t.fences, t.firstEnd = file.File, slices.Clone(lo), uint32(len(lo))
+	return &spillWriter{file: file, spill: t, block: block{minSeq: MaxSeq}, rows: room[:0]}
+}
+
+func (w *spillWriter) add(row Row) {
+	if len(w.rows) >= spillBlockBytes {
+		if last := Row(w.rows[w.last:]).Key(); !bytes.Equal(last, row.Key()) {
+			w.endBlock(page.Fence(last, row.Key()))
+		}
+	}
+	t, b := w.spill, &w.block
+	w.last, w.rows = len(w.rows), append(w.rows, row[:row.Size()+positionBytes]...)
+	t.oldest, t.newest = min(t.oldest, positionOf(row)), max(t.newest, positionOf(row))
+	b.minSeq, b.maxSeq = min(b.minSeq, row.Seq()), max(b.maxSeq, row.Seq())
+}
+
+func (w *spillWriter) endBlock(hi []byte) {
+	t, b := w.spill, w.block
+	t.fences = append(t.fences, hi...)
+	b.at, b.headBytes, b.headSum, b.fenceEnd = w.file.Offset(), uint32(len(w.rows)), disk.Sum(w.rows), uint32(len(t.fences))
+	w.file.Write(w.rows)
+	if t.blocks = append(t.blocks, b); w.wrote != nil {
+		w.wrote()
+	}
+	w.block, w.rows = block{minSeq: MaxSeq}, w.rows[:0]
 }
 
 // countSpill counts a spill in, or with a sign of -1 out.
@@ -140,7 +171,9 @@ func (db *DB) discardSpill(p *part, t *spill) {
 	p.spills = slices.DeleteFunc(slices.Clone(p.spills), func(other *spill) bool { return other == t })
 	db.countSpill(t, -1)
 	db.forgetOffsets(&t.table, &retiredOffsets)
-	if !slices.ContainsFunc(p.spills, func(other *spill) bool { return other.file == t.file }) {
+	if t.hint != nil {
+		db.leave(t.hint)
+	} else if !slices.ContainsFunc(p.spills, func(other *spill) bool { return other.file == t.file }) {
 		db.scratch.Retire(t.file)
 	}
 }

@@ -31,7 +31,7 @@ func (p *part) suspectSpill() *spill {
 func (f *compaction) unspill(t *spill) error {
 	s, p := f.set, f.parts[0]
 	var found memory
-	intact, err := t.intact()
+	intact, err := t.each(func([]byte) {})
 	if f.err = err; err == nil && !intact {
 		f.err = f.reread(t, &found)
 	}
@@ -56,7 +56,11 @@ func (f *compaction) unspill(t *spill) error {
 	} else if f.err != nil {
 		return f.err
 	}
+	if !intact && t.hint != nil {
+		f.db.hinting.doubted.Store(true)
+	}
 	if !intact && f.db.unspills.Add(1) == mostUnspills {
+		f.db.scratch.ForgetKept(HintSuffix)
 		f.db.options.Failed(errSpillsLost)
 	}
 	// The log may be damaged too, or the spill may have hidden stale records from a repair.
@@ -64,8 +68,8 @@ func (f *compaction) unspill(t *spill) error {
 	return nil
 }
 
-// intact reports whether the disk gives all of a spill as it was written.
-func (t *spill) intact() (bool, error) {
+// each lends yield the blocks of a spill, and reports whether the disk gives them all as they were written.
+func (t *spill) each(yield func(rows []byte)) (intact bool, _ error) {
 	reads := disk.NewReadGroup()
 	defer reads.Release()
 	tickets := make([]disk.Ticket, len(t.blocks))
@@ -76,9 +80,11 @@ func (t *spill) intact() (bool, error) {
 		return false, err
 	}
 	for i, b := range t.blocks {
-		if rows := reads.Bytes(tickets[i]); rows == nil || disk.Sum(rows) != b.headSum {
+		rows := reads.Bytes(tickets[i])
+		if rows == nil || disk.Sum(rows) != b.headSum {
 			return false, nil
 		}
+		yield(rows)
 	}
 	return true, nil
 }

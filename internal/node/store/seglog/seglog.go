@@ -252,6 +252,30 @@ func (l *Log) BytesBefore(segment uint32) (sizeBytes int64) {
 	return sizeBytes
 }
 
+// An Extent is how large a segment is.
+type Extent struct {
+	Number    uint32
+	SizeBytes int64
+}
+
+// Before returns the segments before one, those that are only kept included.
+func (l *Log) Before(segment uint32) (extents []Extent) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range slices.Concat(l.kept, l.segments) {
+		if s.Number < segment {
+			extents = append(extents, Extent{s.Number, s.File.Size()})
+		}
+	}
+	return extents
+}
+
+// Has reports whether the log has a segment, of its own registry and of that size.
+func (l *Log) Has(e Extent) bool {
+	f := l.File(Start(e.Number))
+	return f != nil && !f.Stale() && f.Size() == e.SizeBytes
+}
+
 // Bodies reads the bodies of records again, and returns nil for those that are damaged,
 // unreadable or gone. They are valid until b is reset. The caller is visiting the folder.
 func (l *Log) Bodies(b *disk.ReadGroup, count int, record func(i int) (at Position, length int)) ([][]byte, error) {

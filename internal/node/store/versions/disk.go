@@ -64,7 +64,9 @@ type Config struct {
 	// Edits is the log of edits, which has not been replayed yet.
 	Edits *seglog.Log
 	// Rows are the options for package rows, but for those that ask about shards.
-	Rows   rows.Options
+	Rows rows.Options
+	// Hints has the rows use hint files.
+	Hints  bool
 	Budget *budget.Budget
 	// Cache returns a shard's. It is not called before Open has returned.
 	Cache func(shard uint32) Cache
@@ -125,6 +127,9 @@ func Open(c Config) (*Disk, Control, error) {
 	options.Dropped = func(id rows.SetID) bool {
 		s.lastIncarnation = max(s.lastIncarnation, incarnationOf(id))
 		return found[shardOf(id)].ended(id) && !s.isRelic(id)
+	}
+	if c.Hints {
+		options.Edited = func(id rows.SetID) bool { return found[shardOf(id)] != nil && found[shardOf(id)].edits[id] != nil }
 	}
 	options.GaveUp = func(id rows.SetID) {
 		s.damaged(shardOf(id), fmt.Errorf("store: %w: a compaction has left out rows that past epochs may need", state.ErrDamaged))
