@@ -280,6 +280,15 @@ func (m *model) tidy(t *rapid.T) {
 // spill has the follower spill all its pending rows.
 func (m *model) spill(*rapid.T) { m.follower.DB().SpillDownTo(0) }
 
+// hint has the follower begin a hint file, and write some or all of it.
+func (m *model) hint(t *rapid.T) {
+	m.follower.DB().WantHints()
+	for range rapid.IntRange(1, 6).Draw(t, "pieces") {
+		_, err := m.follower.Tidy()
+		ok(t, err)
+	}
+}
+
 func (m *model) armCrash(t *rapid.T) {
 	m.disk.crashIn(rapid.IntRange(1, 24).Draw(t, "changes"), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
 }
@@ -380,7 +389,7 @@ func TestAgainstAMap(t *testing.T) {
 			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
 			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },
 			"repair": m.repair, "backfill": m.backfill, "prune": m.prune, "prune more": m.prune, "drop": m.drop,
-			"tidy": m.tidy, "spill": m.spill, "crash": m.armCrash, "": m.verify,
+			"tidy": m.tidy, "spill": m.spill, "hint": m.hint, "crash": m.armCrash, "": m.verify,
 		})
 	})
 }

@@ -2,7 +2,6 @@ package rows
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -63,20 +62,13 @@ func (db *DB) takeHints(byID map[SetID]*Set, setOf func(SetID) *Set) (from uint3
 }
 
 // readHints returns the index of a hint file, or nil if that is unfinished, damaged or unreadable.
-func (db *DB) readHints(f *disk.File) *hints {
-	var number uint64
-	var at, length int64
-	var sum uint32
-	fields, _ := fmt.Sscanf(f.Name(), tableNameFormat, &number, &at, &length, &sum)
-	if db.hinting.lastNumber = max(db.hinting.lastNumber, number); fields < 4 || at < 0 || length <= 0 || length > f.Size()-at {
-		return nil
-	}
-	b, h := disk.NewReadGroup(), new(hints)
-	defer b.Release()
-	ticket := b.Add(f, at, int(length))
-	if b.RunAtStart() != nil || disk.Sum(b.Bytes(ticket)) != sum || codec.Decode(bytes.Clone(b.Bytes(ticket)), h) != nil {
-		return nil
-	}
+func (db *DB) readHints(f *disk.File) (h *hints) {
+	db.hinting.lastNumber = max(db.hinting.lastNumber, nameOf(f).number)
+	_ = eachIndex([]*disk.File{f}, func(_ *disk.File, _ fileName, index []byte) { // The log stands in for it.
+		if h = new(hints); codec.Decode(bytes.Clone(index), h) != nil {
+			h = nil
+		}
+	})
 	return h
 }
 

@@ -90,6 +90,7 @@ type hinting struct {
 	busy atomic.Bool
 	// doubted says that the newest has given trouble.
 	doubted atomic.Bool
+	wanted  atomic.Bool
 
 	newest     *hintFile // or nil
 	from       uint32    // the newest's
@@ -133,10 +134,14 @@ func (db *DB) hint(now pressure) (some bool) {
 	return err == nil
 }
 
+// WantHints has Tidy write a hint file soon, however little the log has grown.
+func (db *DB) WantHints() { db.hinting.wanted.Store(true) }
+
 func (db *DB) hintsAreDue() bool {
 	_, logBytes := db.log.Oldest()
 	sizeBytes := db.pendingMemoryBytes.Load() + db.spillBytes.Load()
-	return logBytes-db.log.BytesBefore(db.hinting.from+1) >= max(sizeBytes, hintSegments*SegmentBytes(db.options.MemoryBytes)) &&
+	grown := logBytes-db.log.BytesBefore(db.hinting.from) >= max(sizeBytes, hintSegments*SegmentBytes(db.options.MemoryBytes))
+	return (grown || db.hinting.wanted.Load()) && !db.log.Unsettled() &&
 		db.dir.FreeBytes() > 2*sizeBytes+db.ReserveBytes()+db.options.ScarceBytes &&
 		// The log does not have the rows that an amendment has made.
 		!slices.ContainsFunc(db.Sets(), func(s *Set) bool {
@@ -149,7 +154,9 @@ func (db *DB) hintsAreDue() bool {
 func (db *DB) beginHints() (err error) {
 	h := &db.hinting
 	db.log.Lock() // Every row in the earlier segments is then pending or compacted.
-	h.next.from, h.sets = db.log.Last().Segment(), db.Sets()
+	db.log.Roll()
+	h.wanted.Store(false)
+	h.next.from, h.sets = db.log.End().Segment(), db.Sets()
 	h.next.segments, h.next.greatest = db.log.Before(h.next.from), SetID(db.greatest.Load())
 	db.log.Unlock()
 	h.lastNumber++

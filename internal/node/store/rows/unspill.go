@@ -58,6 +58,7 @@ func (f *compaction) unspill(t *spill) error {
 	}
 	if !intact && t.hint != nil {
 		f.db.hinting.doubted.Store(true)
+		f.db.WantHints()
 	}
 	if !intact && f.db.unspills.Add(1) == mostUnspills {
 		f.db.scratch.ForgetKept(HintSuffix)
