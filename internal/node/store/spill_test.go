@@ -136,6 +136,9 @@ func TestSpillsSaveCompactionsAndAStartNeedsNone(t *testing.T) {
 	s.holds(s.v, s.want)
 	s.holds(old, oldWant)
 
+	for _, path := range filesOf(t, s.disk, rows.HintSuffix) {
+		check(t, s.disk.Remove(path))
+	}
 	s.Store = openStore(t, s.fs, s.options)
 	if got := s.Stats(); got.Spills == 0 || got.PendingMemoryBytes > s.options.MemoryBytes/2 {
 		t.Errorf("a start made %d spills, and its pending rows take %d bytes", got.Spills, got.PendingMemoryBytes)
