@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"compress/zlib"
 	"crypto/ed25519"
@@ -17,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -25,13 +28,15 @@ import (
 
 // A faultCase is one that the TypeScript client also runs. testdata/faults/README.md explains it.
 type faultCase struct {
-	Name, Call, Log, Want string
-	Front, Once, Retry    bool
-	Lies                  bool
-	Proofs                string
-	MostRequests          int64
-	Reads                 []string
-	Scripts               [][]string
+	Name, Call, Log, Want     string
+	Front, Once, Retry        bool
+	Lies                      bool
+	Proofs                    string
+	MostRequests              int64
+	Crowd                     int
+	OutageMs, LeastMs, MostMs int64
+	Reads                     []string
+	Scripts                   [][]string
 }
 
 // proxyReplies has, by name, what a proxy may send in a node's place.
@@ -110,10 +115,14 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 		stranger, _, _ := ed25519.GenerateKey(nil) // It never fails.
 		f.config.RegistryKey = must(verify.NewRegistryKey(f.setup.Params, f.setup.VerifyingKey, []ed25519.PublicKey{stranger})).Bytes()
 	}
-	var requests, lies atomic.Int64
+	var requests, lies, outageEnd atomic.Int64
 	for i, script := range c.Scripts {
 		next := replies(script)
 		f.nodes[i].set(faults{history: served, pass: func(w http.ResponseWriter, r *http.Request, body []byte) {
+			if c.Crowd > 0 && time.Now().UnixMilli() >= outageEnd.Load() {
+				_, _ = w.Write(body)
+				return
+			}
 			if r.URL.Path == httpwire.PathRoot {
 				requests.Add(1)
 			}
@@ -143,7 +152,24 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 	if f.config.Seeds = f.config.Seeds[:len(c.Scripts)]; c.Front {
 		f.config.Front = f.config.Seeds[0]
 	}
-	root, err := f.client(client.Options{ReadTimeout: time.Hour, OnBadAnswer: func(string, error) { lies.Add(1) }}).Root(t.Context())
+	reader := f.client(client.Options{ReadTimeout: time.Hour, OnBadAnswer: func(string, error) { lies.Add(1) }})
+	var crowd errgroup.Group
+	if c.Crowd > 0 {
+		must(reader.Root(t.Context()))
+		outageEnd.Store(time.Now().UnixMilli() + c.OutageMs)
+	}
+	for range c.Crowd - 1 {
+		crowd.Go(func() error {
+			_, err := reader.Root(t.Context())
+			return err
+		})
+	}
+	began := time.Now()
+	root, err := reader.Root(t.Context())
+	err = cmp.Or(crowd.Wait(), err)
+	if took := time.Since(began).Milliseconds(); took < c.LeastMs || c.MostMs > 0 && took > c.MostMs {
+		t.Errorf("it took %d ms", took)
+	}
 	if c.MostRequests > 0 && requests.Load() > c.MostRequests || lies.Load() > 0 && !c.Lies {
 		t.Errorf("there were %d requests, and %d answers were called false", requests.Load(), lies.Load())
 	}

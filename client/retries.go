@@ -85,7 +85,11 @@ func (p *pending) isRepeat(t *routing.Table) bool {
 		}
 	}
 	r, was := p.routeIn(t), p.sentBy
-	return was != nil && p.detours == 0 && r.History == was.History && r.WriteURL == was.WriteURL && r.Failing()
+	if was == nil || p.detours > 0 || r.History != was.History || r.WriteURL != was.WriteURL || !r.Failing() {
+		return false
+	}
+	// Another failure is news too, since a write that learns that its shard is down is refused sooner.
+	return p.last.reason == NoQuorum || slices.Contains([]Reason{"", p.last.reason}, Reason(r.LastCause().Reason))
 }
 
 // afford returns the writes that may be sent again now. The others wait, or end as their last attempts did if their patience has run out.

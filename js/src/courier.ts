@@ -11,6 +11,7 @@ import { isFinal } from "./outcome.js";
 import { Patience } from "./patience.js";
 import { type Commit, keepsDeadline, type Pending, review, whyUnknown } from "./pending.js";
 import { type Path, Routes, type WritePort } from "./primaries.js";
+import { Resends } from "./resends.js";
 import { type Content, type Operation, type Part, sizeOf } from "./signing.js";
 import { partsOf } from "./transaction.js";
 import { CANCELED, claims, lookupFailed, mayHaveMoved, NO_ROOT, UNCONFIRMED } from "./verdict.js";
@@ -51,6 +52,7 @@ export class Courier {
   private readonly lanes: Record<"writes" | "small" | "large" | "spare", Lanes<Sending>>;
   private readonly appeals: Appeals;
   private readonly inquirer: Inquirer;
+  private readonly resends: Resends;
 
   constructor(
     private readonly client: Client,
@@ -60,6 +62,7 @@ export class Courier {
   ) {
     const lanesTo = (path: Path) => new Lanes<Sending>(path, port);
     this.lanes = { writes: lanesTo("writes"), small: lanesTo("txns"), large: lanesTo("txns"), spare: lanesTo("txns") };
+    this.resends = new Resends(client.nodes.retries);
     this.appeals = new Appeals(port);
     this.inquirer = new Inquirer(client.nodes, port.dates, () => this.lastRoutes, port.closed);
   }
@@ -76,6 +79,7 @@ export class Courier {
   async persist(writes: Pending[], commit?: Commit, giveUp?: (p: Pending) => void): Promise<void> {
     const { closed, dates } = this.port;
     for (const p of writes) p.patience ??= new Patience(this.patienceMs, commit?.large?.heldMs);
+    this.client.nodes.retries.offer(commit ? 1 : writes.length);
     const due = [...writes];
     let open = writes.length;
     let wake: (() => void) | undefined;
@@ -151,7 +155,7 @@ export class Courier {
     if (this.lastRoutes) this.client.nodes.demote(this.lastRoutes.source);
     const routes = await Routes.fetch(this.client.nodes, this.port.closed, this.lastRoutes, this.port.dates.now.epoch).catch(() => undefined);
     this.lastRoutes = routes ?? this.lastRoutes;
-    if (routes) for (const lanes of Object.values(this.lanes)) lanes.follow(routes);
+    if (routes) for (const part of [...Object.values(this.lanes), this.resends]) part.follow(routes);
     return routes;
   }
 
@@ -161,7 +165,7 @@ export class Courier {
     const [routes] = await Promise.all([fetching, this.port.dates.refresh().catch(() => undefined)]);
     const { now } = this.port.dates;
     if (!now.fresh) {
-      for (const p of writes) p.last = NO_ROOT;
+      for (const p of writes) [p.last, p.failedAt] = [NO_ROOT, undefined];
       ended(writes);
       return;
     }
@@ -171,6 +175,9 @@ export class Courier {
       if (doubted && this.fetching === fetching) this.fetching = undefined;
       ended(some);
     };
+    const keyOf = (p: Pending) => (commit?.operations[commit.pending.indexOf(p)] ?? p.ticket.content).key;
+    // Those that the budget holds back end as their last attempts did, so their patience runs as if they had been sent.
+    const held = new Set(routes && this.resends.held(writes, routes, keyOf, commit !== undefined));
     const sentAt = performance.now();
     const record = (endings: Ending<Sending>[]) => {
       const [some, at] = [[] as Pending[], performance.now()];
@@ -185,6 +192,7 @@ export class Courier {
           some.push(p);
         }
       }
+      if (routes) this.resends.note(some, routes, keyOf);
       if (some.length > 0) end(some);
     };
     // An honest node's proof may leave some out, so those are asked for before they are sent again.
@@ -198,7 +206,7 @@ export class Courier {
       record(endings.filter(({ verdict }) => verdict !== UNCONFIRMED));
     };
     const [byPrimary, unrouted] = [new Map<string, Sending[]>(), [] as Pending[]];
-    for (const sending of sendingsOf(writes, commit, routes)) {
+    for (const sending of held.size === writes.length ? [] : sendingsOf(writes.filter((p) => !held.has(p)), commit, routes)) {
       sending.ticket.begin(now);
       const url = routes?.primaryOf(sending.content.key);
       if (url === undefined) unrouted.push(...sending.pending);
@@ -211,6 +219,6 @@ export class Courier {
       }
     }
     for (const p of unrouted) p.last = { outcome: "refused", reason: routes ? "not_primary" : "unreachable" };
-    end(unrouted);
+    end([...unrouted, ...held]);
   }
 }

@@ -23,6 +23,9 @@ export class SlowReplyError extends Error {}
 /** @internal No reply had begun when its time ran out. */
 export class NoReplyError extends Error {}
 
+/** @internal A node was not asked, since the budget of retries stayed empty. */
+export class NotAskedError extends Error {}
+
 /** A proxy, a gateway or a captive portal replied in a node's place. That is neither a refusal nor a forgery. */
 export class ProxyError extends Error {
   override readonly name = "ProxyError";
@@ -49,6 +52,8 @@ export class RefusedError extends Error {
   override readonly name = "RefusedError";
   /** @internal The referrals, with their sites. */
   nodes: readonly NamedNode[] = [];
+  /** The wait that it asks for, or 0. */
+  retryAfterMs = 0;
 
   constructor(
     /** The HTTP API's error code, such as `future_epoch`. */

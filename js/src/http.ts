@@ -7,8 +7,9 @@ import type { Distances } from "./distances.js";
 import { Reader } from "./encoding.js";
 import { must, type NamedNode, ProxyError, RefusedError, VerificationError } from "./errors.js";
 import { type OfferedProof, readOfferedProof } from "./outcome.js";
-import { type Head, isDecoded, proxyError } from "./proxies.js";
+import { type Head, isDecoded, proxyError, waitOfNode } from "./proxies.js";
 import type { Guard } from "./reach.js";
+import type { Spending } from "./spending.js";
 import type { Throttle } from "./throttle.js";
 import type { Traffic } from "./traffic.js";
 
@@ -140,7 +141,7 @@ export function refusal(head: Head, body: string): RefusedError | ProxyError {
     must(reply.has("epoch") || reply.has("nodes"), "the reply is not one of the API's errors");
     const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");
     const nodes = reply.nodes();
-    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes });
+    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes, retryAfterMs: waitOfNode(head) });
   } catch {
     return proxyError(head);
   }
@@ -202,6 +203,7 @@ export interface Call {
   registry: string | undefined;
   /** Only with a front. */
   throttle: Throttle | undefined;
+  spending: Spending;
   signal: AbortSignal;
   /** When its first request left, by `performance.now`, or else when it began. */
   beganAt: number;
@@ -219,6 +221,8 @@ export interface Listener {
 
 /** A node, as seen by one call of the client. */
 export class Connection {
+  private answered = false;
+
   constructor(
     readonly url: string,
     private readonly call: Call,
@@ -279,7 +283,12 @@ export class Connection {
     };
     listener?.asking();
     const way = Number(front?.attempt ?? 0);
-    const reply = await call.traffic.run({ ...plan, turn: call.throttle?.turnFor(call.signal, way > 0 || FOLLOW_UPS.includes(path)) }, async (signal, heard) => {
+    // The node may have named a wait while this request was in line. One that follows an answer goes all the same.
+    const mindRest = () => {
+      if (!this.answered) call.spending.mindRest(url);
+      return undefined;
+    };
+    const reply = await call.traffic.run({ ...plan, turn: call.throttle?.turnFor(call.signal, way > 0 || FOLLOW_UPS.includes(path)) ?? mindRest }, async (signal, heard) => {
       const sentAt = performance.now();
       if (!call.sent) [call.sent, call.beganAt] = [true, sentAt];
       try {
@@ -304,6 +313,7 @@ export class Connection {
         throw error;
       }
     });
+    this.answered = true;
     await listener?.replied();
     return reply;
   }

@@ -2,13 +2,15 @@
 
 import { onAbort } from "./abort.js";
 import { Distances } from "./distances.js";
-import { type Failure, ForkError, type NamedNode, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
+import { type Failure, ForkError, type NamedNode, NoAnswerError, NotAskedError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
 import { type Call, Connection, ping } from "./http.js";
 import { expectHost, isUnresolved } from "./names.js";
 import { isLasting, pushesBack } from "./proxies.js";
 import { type AddressKind, Reach } from "./reach.js";
+import { Budget } from "./retry.js";
 import { type Rivalry, Rivals } from "./rivals.js";
 import { runRound, type Search, type Target } from "./round.js";
+import { Rests, Spending } from "./spending.js";
 import { Throttle } from "./throttle.js";
 import { Traffic } from "./traffic.js";
 
@@ -80,6 +82,11 @@ export class Nodes {
   /** The suspects whose last failure was no refusal. */
   private readonly away = new Set<string>();
   readonly reach: Reach;
+  /** @internal It is the client's one budget, for its writes too. */
+  readonly retries = new Budget();
+  private readonly rests = new Rests();
+  /** The last race has failed, so the next is a retry. */
+  private raceLost = false;
   private readonly traffic: Traffic;
   private readonly throttle: Throttle | undefined;
   private readonly rivals = new Rivals();
@@ -115,7 +122,7 @@ export class Nodes {
   /**
    * Runs attempt, which must verify what it fetches, on one node after another until it succeeds. A silent one is not waited for alone.
    * After the refusals in slowerWay the caller gets its proof by other questions, so then a node that is away is not waited for again.
-   * Any `holders` are asked before the seeds, in their order but with suspects last, unless there is a front.
+   * Any `holders` are asked before the seeds, in their order but with suspects last, unless there is a front. They come with a question of the client's own, which earns no retries.
    */
   async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = [], holders: readonly NamedNode[] = []): Promise<T> {
     signal?.throwIfAborted();
@@ -124,6 +131,7 @@ export class Nodes {
       over.abort(signal?.reason);
     });
     const rivalry = this.rivals.begin();
+    if (holders.length === 0) this.retries.offer(1);
     try {
       const result = await this.inRounds(this.newCall(over.signal), rivalry, attempt, slowerWay, holders);
       this.rivals.noteSuccess(rivalry);
@@ -136,8 +144,18 @@ export class Nodes {
   }
 
   private async inRounds<T>(call: Call, rivalry: Rivalry, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[], holders: readonly NamedNode[]): Promise<T> {
-    for (let round = 0, pauses = 0, easedAt = 0, throttled = 0; ; round++) {
-      const failures: Failure[] = [];
+    const { spending } = call;
+    let [round, easedAt, overloaded] = [0, 0, false];
+    let failures: Failure[] = [];
+    spending.deadline = () => {
+      overloaded ||= failures.some(({ error }) => error instanceof RefusedError && error.code === "overloaded");
+      if (overloaded) this.rivals.noteOverload(rivalry);
+      // Waiting for the client's own calls uses neither rounds nor time.
+      if (overloaded && rivalry.eased) [rivalry.eased, easedAt, round] = [false, performance.now(), 0];
+      return Math.max(call.beganAt, easedAt, this.throttle?.excusedUntil ?? 0) + this.timeoutMs;
+    };
+    for (let pauses = 0, throttled = 0; ; round++) {
+      failures = [];
       const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay, holders.length > 0 ? await this.allowed(holders, failures) : []);
       const outcome = await runRound(call, search, attempt);
       if (outcome) return outcome.result;
@@ -147,17 +165,13 @@ export class Nodes {
       const pushed = errors.filter(pushesBack);
       const atFront = this.options.front && !codes.some((code) => slowerWay.includes(code));
       const passing = pushed.length > 0 || codes.some((code) => PASSING.includes(code) || (atFront && (code === "" || PASSING_AT_FRONT.test(code))));
-      const overloaded = codes.includes("overloaded");
-      if (overloaded) this.rivals.noteOverload(rivalry);
-      // Waiting for the client's own calls uses neither rounds nor time.
-      if (overloaded && rivalry.eased) [rivalry.eased, easedAt, round] = [false, performance.now(), 0];
-      const allPushed = pushed.length === failures.length;
-      if (allPushed && this.throttle && throttled++ < MAX_THROTTLED_ROUNDS) round--;
-      // A front's requests wait in its throttle instead.
-      const askedMs = allPushed && !this.throttle ? Math.min(...pushed.map(({ retryAfterMs }) => retryAfterMs)) : 0;
-      const usedMs = performance.now() + askedMs - Math.max(call.beganAt, easedAt, this.throttle?.excusedUntil ?? 0);
+      overloaded = codes.includes("overloaded");
+      const deadline = spending.deadline();
+      if (!spending.asked || (pushed.length === failures.length && this.throttle && throttled++ < MAX_THROTTLED_ROUNDS)) round--;
+      [spending.kind, spending.asked] = ["repeat", false];
+      const askedMs = spending.pauseMs(failures);
       const hasRounds = round + 1 < MAX_ROUNDS || (overloaded && this.rivals.underWay > 1);
-      if (!passing || !hasRounds || usedMs > this.timeoutMs) throw new NoAnswerError(failures);
+      if (!passing || !hasRounds || performance.now() + askedMs > deadline) throw new NoAnswerError(failures);
       const ownMs = FIRST_PAUSE_MS * 2 ** Math.min(pauses++, MAX_ROUNDS - 2) * (0.5 + Math.random());
       await new Promise((resolve) => setTimeout(resolve, Math.max(ownMs, askedMs)));
     }
@@ -174,17 +188,18 @@ export class Nodes {
     };
     signal.throwIfAborted();
     signal.addEventListener("abort", end);
-    const call = { ...this.newCall(over.signal), sent: true };
+    const call = { ...this.newCall(over.signal, !this.raceLost), sent: true };
+    call.spending.kind = "vital";
     const targets = this.options.front ? this.waysToFront() : this.bestFirst(this.seeds).map((url): Target => ({ url }));
     const queue = targets.map(({ url, front }) => new Connection(url, call, front));
     const [failures, asked]: [Failure[], Promise<T>[]] = [[], []];
     const timers = [setTimeout(end, limitMs)];
     try {
-      return await new Promise<T>((resolve, reject) => {
+      const result = await new Promise<T>((resolve, reject) => {
         const askNext = () => {
           const node = queue[asked.length];
           if (!node || over.signal.aborted) return;
-          const place = asked.push(attempt(node));
+          const place = asked.push(call.spending.run(node.url, over.signal, () => attempt(node)));
           const moveOn = () => {
             if (asked.length > place) return;
             this.demote(node.url);
@@ -201,6 +216,11 @@ export class Nodes {
         };
         askNext();
       });
+      this.raceLost = false;
+      return result;
+    } catch (error) {
+      this.raceLost = true;
+      throw error;
     } finally {
       for (const timer of timers) clearTimeout(timer);
       signal.removeEventListener("abort", end);
@@ -232,9 +252,10 @@ export class Nodes {
     return Math.min(this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS);
   }
 
-  private newCall(signal: AbortSignal): Call {
+  private newCall(signal: AbortSignal, firstIsFree = true): Call {
     const { traffic, distances, throttle, guardOf } = this;
-    return { traffic, distances, throttle, guardOf, registry: this.fingerprint.slice(0, REGISTRY_DIGITS) || undefined, signal, beganAt: performance.now(), sent: false };
+    const spending = new Spending(this.retries, throttle ? undefined : this.rests, firstIsFree ? 1 : 0);
+    return { traffic, distances, throttle, guardOf, spending, registry: this.fingerprint.slice(0, REGISTRY_DIGITS) || undefined, signal, beganAt: performance.now(), sent: false };
   }
 
   private readonly guardOf = (url: string) => (this.options.allowReferral || this.seeds.includes(url) ? undefined : this.reach.check);
@@ -243,6 +264,7 @@ export class Nodes {
   private failed(node: Connection, error: unknown): Failure {
     if (error instanceof ForkError || error instanceof NoAnswerError) throw error;
     const failure = { node: node.url, error: error as Error };
+    if (error instanceof NotAskedError) return failure;
     if (error instanceof RefusedError) this.away.delete(node.url);
     else {
       this.away.add(node.url);

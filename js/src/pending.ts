@@ -22,6 +22,10 @@ export interface Pending {
   turnedAway?: boolean;
   /** Its last attempt at a node got no connection, and the link was not to blame. */
   down?: boolean;
+  /** The shard and primary at which its last attempt has failed, if a repeat there would count as a retry. */
+  failedAt?: string;
+  /** How many of its attempts were lost, and did not show their node to be down. */
+  losses?: number;
   /** Its next attempt keeps the deadline. It is undefined until the first has ended. */
   hopeless?: boolean;
   /** Its present attempt has kept the deadline. */

@@ -9,7 +9,7 @@ import type { Duplex } from "node:stream";
 import { setImmediate } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
-import { compare, concat, fromHex, placeOf, toBigInt } from "./bytes.js";
+import { compare, concat, fromHex, placeOf, toBigInt, toHex } from "./bytes.js";
 import type { Dates } from "./dates.js";
 import { connectTo, headOf, USER_AGENT } from "./dial.js";
 import { Reader } from "./encoding.js";
@@ -61,7 +61,7 @@ export class Routes {
     /** The URL of the node that was asked for it. */
     readonly source: string,
     private readonly version: number,
-    private readonly shards: { lo: Uint8Array; url: string | undefined; backups: string[]; holders: NamedNode[] }[],
+    private readonly shards: { lo: Uint8Array; url: string | undefined; backups: string[]; holders: NamedNode[]; name?: string }[],
   ) {}
 
   /**
@@ -92,6 +92,21 @@ export class Routes {
   /** Returns the write URL of the key's primary, if it has one. */
   primaryOf(key: Uint8Array): string | undefined {
     return this.shards[this.shardOf(key)]?.url;
+  }
+
+  /** Returns what names the key's shard together with its primary. Another map gives the same unless either has changed. */
+  nameOf(key: Uint8Array): string {
+    return this.nameAt(this.shardOf(key));
+  }
+
+  /** Returns those of all shards. */
+  names(): Set<string> {
+    return new Set(this.shards.map((_, place) => this.nameAt(place)));
+  }
+
+  private nameAt(place: number): string {
+    const [shard, next] = [this.shards[place], this.shards[place + 1]];
+    return shard ? (shard.name ??= [shard.url, toHex(shard.lo), next && toHex(next.lo)].join(" ")) : "";
   }
 
   /** Returns the write URLs of the other members. */

@@ -15,11 +15,22 @@ export interface Head {
 
 export const isDecoded = ({ headers }: Head) => CODINGS.test(headers.get("content-encoding") ?? "");
 
+/** Returns the wait that a reply's Retry-After asks for, or 0. */
+function retryAfterMs(headers: Head["headers"]): number {
+  const after = headers.get("retry-after") ?? "";
+  return Math.min(Math.max((/^\d+$/.test(after) ? 1000 * Number(after) : Date.parse(after) - Date.now()) || 0, 0), MAX_RETRY_AFTER_MS);
+}
+
+/** Returns the wait that a node's refusal asks for, or 0. */
+export function waitOfNode({ headers }: Head): number {
+  const exact = headers.get("retry-after-ms") ?? "";
+  return /^\d{1,9}$/.test(exact) ? Number(exact) : retryAfterMs(headers);
+}
+
 /** Returns the error for a reply that is not the API's. */
 export function proxyError({ status, headers }: Head): ProxyError {
   const quoted = (name: string) => JSON.stringify((headers.get(name) ?? "").slice(0, 200));
-  const after = headers.get("retry-after") ?? "";
-  const waitMs = Math.min(Math.max((/^\d+$/.test(after) ? 1000 * Number(after) : Date.parse(after) - Date.now()) || 0, 0), MAX_RETRY_AFTER_MS);
+  const waitMs = retryAfterMs(headers);
   let detail = waitMs > 0 ? `it asks for a wait of ${Math.ceil(waitMs / 1000)} s` : "";
   if (status === 200) detail = `the body has the type ${quoted("content-type")}, and may be a maintenance page or a captive portal`;
   if (status === 0 || headers.get("location")) detail = `it redirects${status ? ` to ${quoted("location")}` : ""}, and the client must be given the right URL`;

@@ -75,7 +75,7 @@ export function runRound<T>(call: Call, search: Search, attempt: (node: Connecti
         },
       });
       try {
-        const result = await attempt(node);
+        const result = await call.spending.run(target.url, call.signal, () => attempt(node));
         over = true;
         search.answered(target.url, silentURLs());
         resolve({ result });

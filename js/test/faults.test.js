@@ -35,7 +35,9 @@ async function readRoot(t, log, c) {
   if (!c.scripts.flat().some((reply) => reply in COMPRESS)) simulate(t);
   let [requests, lies] = [0, 0];
   const { fingerprint } = await Verifier.create(log.registryKey);
+  let outageEnd = c.crowd ? 0 : Infinity;
   const nodes = await Promise.all(c.scripts.map((script) => serveFor(t, (url, request) => {
+    if (performance.now() >= outageEnd) return log.answer(url);
     requests++;
     const reply = fingerprint.startsWith(url.searchParams.get("registry") ?? "") ? next(script) : "wrong_registry";
     const honest = log.answer(url);
@@ -45,9 +47,16 @@ async function readRoot(t, log, c) {
     return others[reply] ?? { status: STATUS[reply], body: { error: reply, message: "", epoch: 4 } };
   })));
   const client = await Client.create({ registryKey, onBadAnswer: () => lies++, ...(c.front ? { front: nodes[0] } : { nodes }) });
-  const outcome = await client.root().then(({ epoch }) => `epoch ${epoch}`, ({ failures: [{ error }] }) =>
+  if (c.crowd) {
+    await client.root();
+    outageEnd = performance.now() + c.outageMs;
+  }
+  const beganAt = performance.now();
+  const outcome = await Promise.all(Array.from({ length: c.crowd ?? 1 }, () => client.root())).then(([root]) => root).then(({ epoch }) => `epoch ${epoch}`, ({ failures: [{ error }] }) =>
     ({ StaleRootError: "stale", VerificationError: "false", RefusedError: error.code })[error.name] ?? (error.message.includes("https://moved.example/") ? "moved" : "no answer"));
   assert.ok(requests <= (c.mostRequests ?? Infinity) && (lies === 0 || c.lies), `there were ${requests} requests, and ${lies} answers were called false`);
+  const tookMs = performance.now() - beganAt;
+  assert.ok(tookMs >= (c.leastMs ?? 0) && tookMs <= (c.mostMs ?? Infinity), `it took ${tookMs} ms`);
   return outcome;
 }
 

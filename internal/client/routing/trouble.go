@@ -58,8 +58,8 @@ func (t *trouble) Down(at time.Duration) bool {
 	return since != 0 && last-since > downAfter && at-last < downMemory
 }
 
-// LastCause returns why a shard that is down last failed.
-func (t *trouble) LastCause() Cause { return *t.last.Load() }
+// LastCause returns why the shard last failed, if it has.
+func (t *trouble) LastCause() Cause { return *cmp.Or(t.last.Load(), new(Cause)) }
 
 // HoldsBack reports whether a transaction should wait for the shard.
 func (t *trouble) HoldsBack(at time.Duration) bool {

@@ -1,0 +1,68 @@
+// Keeps a publisher's repeated writes within the client's budget of retries.
+
+import type { Pending } from "./pending.js";
+import type { Routes } from "./primaries.js";
+import type { Budget } from "./retry.js";
+import { claims, isHopeless, objects } from "./verdict.js";
+
+/** A node refuses at once, and decides only at a seal. So a repeat that is not refused within this time counts as answered. */
+const TRIAL_MS = 400;
+
+const mannerOf = ({ last, down }: Pending) => [last.outcome, last.reason, down].join();
+const showsDown = ({ last, down }: Pending) => last.reason === "no_quorum" || down === true;
+
+/** Says which writes may be sent again now. */
+export class Resends {
+  /** The shards, with their primaries, at which an attempt has failed and none has been decided since, each with how the last did. */
+  private readonly failing = new Map<string, string>();
+  /** The repeats that the budget has paid for, and the timers of those that may yet be refused. */
+  private readonly paid = new WeakSet<Pending>();
+  private readonly trials = new Set<ReturnType<typeof setTimeout>>();
+
+  constructor(private readonly budget: Budget) {}
+
+  /** Takes how attempts have ended that went by those routes. Refusals for load are paced by the node's credit, and others show that the shard works. */
+  note(ended: readonly Pending[], routes: Routes, keyOf: (p: Pending) => Uint8Array): void {
+    for (const p of ended) {
+      const failed = isHopeless(p.last) && !objects(p.last);
+      // A write that has not found its node down yet takes seconds to, and its refusal has no time for a second such wait.
+      const firstLoss = p.last.reason === "unreachable" && !p.down && (p.losses = (p.losses ?? 0) + 1) === 1;
+      p.failedAt = failed && !firstLoss ? routes.nameOf(keyOf(p)) : undefined;
+      if (p.failedAt !== undefined) this.failing.set(p.failedAt, mannerOf(p));
+      else if (this.failing.size > 0 && claims(p.last)) this.failing.delete(routes.nameOf(keyOf(p)));
+      if (this.paid.delete(p) && failed) this.endTrials();
+    }
+  }
+
+  /** Returns the writes that must wait. Those of a transaction go together, as one. */
+  held(due: readonly Pending[], routes: Routes, keyOf: (p: Pending) => Uint8Array, together: boolean): Pending[] {
+    const repeats = due.filter((p) => {
+      const manner = p.failedAt !== undefined && p.failedAt === routes.nameOf(keyOf(p)) ? this.failing.get(p.failedAt) : undefined;
+      // Another failure is news too, since a write that learns that its shard is down is refused sooner.
+      return manner !== undefined && (showsDown(p) || manner === mannerOf(p));
+    });
+    const count = repeats.length > 0 ? this.budget.take("repeat", together ? 1 : repeats.length) : 0;
+    if (count === 0) return repeats;
+    // A shard that stays down must not get every turn.
+    const chosen = repeats.splice(together ? 0 : Math.floor(Math.random() * (repeats.length - count + 1)), together ? Infinity : count);
+    for (const p of chosen) this.paid.add(p);
+    const trial = setTimeout(() => {
+      this.trials.delete(trial);
+      this.budget.answered(count);
+    }, TRIAL_MS).unref();
+    this.trials.add(trial);
+    return repeats;
+  }
+
+  /** Forgets the shards that a new map has moved or divided. */
+  follow(routes: Routes): void {
+    const names = this.failing.size > 0 ? routes.names() : undefined;
+    for (const name of this.failing.keys()) if (!names?.has(name)) this.failing.delete(name);
+  }
+
+  private endTrials(): void {
+    for (const trial of this.trials) clearTimeout(trial);
+    this.trials.clear();
+    this.budget.failed();
+  }
+}
