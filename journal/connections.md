@@ -61,3 +61,34 @@ the same meaning, and whatever net/http's client sends must be taken. 930,000 an
 
 The write port takes 600 handshakes a second for each core. Without a publisher's certificate, clients may send it 600 KiB a second for each core in all.
 Addresses share both equally, and those that have shown a certificate before come first.
+
+# Crowds take turns
+
+Closing the longest unused connection is right for stalled strangers, and wrong for an honest crowd that is larger than the port. There every connection is busy, and
+[each newcomer cut an exchange short](bugs/crowded-write-port-cuts-writes.md).
+
+| Option | |
+|---|---|
+| Keep an eighth of the port free, and refuse writes beyond the rest | Not built. Each refusal costs a handshake, and clients that do not back off would take a third of the cores |
+| Never close a connection that is owed an answer | Not built. While no root is sealed, nobody would get in |
+| **Newcomers wait, and connections end with their replies** | Chosen. A crowd pays one handshake for a turn, and nothing changes in a port that has room |
+
+A newcomer that finds only busy connections asks for places. So many replies then say `Connection: close`, HTTP/2 sends GOAWAY, and a stream loses its credit and ends with its last results.
+A publisher's connection is busy for 4 s after its last use, and a reader's for 250 ms. One that is owed an answer when it loses its place gets 100 ms to send it, so a write that has waited
+for 4 s in a crowded port ends as `unknown` with its id. Strangers cannot have publishers dismissed once they hold an eighth of the places.
+
+`TestACrowdOfConnectionsTakesTurns` sends three crowds to a node of 256 MiB. The table has the requests that got no reply or were refused, on four shared cores, and what each step gained.
+
+| | 1,200 writers, of 3,600 | 500 with HTTP/2, of 1,500 | 3,000 readers |
+|---|--:|--:|--:|
+| Before | 980 cut | 22 cut, 976 refused | 2,111 of 15,000 cut |
+| Waiting, and ending with replies | 10 to 25 cut, and up to 179 failed handshakes | 0 to 6 cut, about 1,000 refused | 0 to 581 of 15,000 |
+| A connection's first request is never refused for memory | 38 to 106 cut | Up to 18 cut, and up to 657 `unknown` | |
+| Slow handshakes of likely publishers get 4 s, and room for HTTP/2 is set aside in each | 0, three times | 0, three times | 641 to 1,215 of 60,000 |
+| Busy readers are spared up to twice the port's memory | 0 | 0 | 0, three times |
+
+Two guesses were wrong. Writes that were still cut looked like idle connections closed too soon, but they were handshakes: in TLS 1.3 a client sends its request before the server has finished.
+And the readers' cuts looked like a starved server. But a request doubles what a connection is charged, so a port that was full of connections went over its memory when they all asked.
+
+The stalled strangers above took the node to 242 MiB, and to 245 before. They can now delay a new reader, since the read port turns over at most four times a second.
+A reader that sends nothing for 250 ms in a full port is still closed without a word.

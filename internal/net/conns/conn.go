@@ -68,8 +68,8 @@ func (c *Conn) lastUse(rival *Conn) time.Duration {
 }
 
 // Charge counts memory that the connection cannot do without, such as a request's
-// head. If the port is full, others are closed for it. Those within the port's grace
-// are spared until it holds twice its limit.
+// head. If the port is full, others are closed for it. Those that are busy or within the port's grace
+// are spared until it holds twice its limit, as one that is full of connections does if they all have a request.
 func (c *Conn) Charge(bytes int64) {
 	if c == nil || !c.add(bytes) {
 		return
@@ -77,8 +77,15 @@ func (c *Conn) Charge(bytes int64) {
 	if p := c.port; p.heldBytes.Load() > p.limits.MemoryBytes {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if !p.makeRoom(c, 0, 0, 0, p.limits.Grace) && p.heldBytes.Load() > 2*p.limits.MemoryBytes {
-			p.makeRoom(c, 0, 0, 0, 0)
+		most := 2 * p.limits.MemoryBytes
+		// A search that has found only the busy is not made again for each of their requests.
+		if p.heldBytes.Load() > most || now()-p.chargedAt >= retryPause {
+			if !p.makeRoom(c, 0, 0, 0, true) {
+				p.chargedAt = now()
+			}
+			if p.heldBytes.Load() > most {
+				p.makeRoom(c, 0, 0, 0, false)
+			}
 		}
 	}
 }
@@ -104,7 +111,7 @@ func (c *Conn) Reserve(bytes int64) (counted int64, ok bool) {
 		if now()-p.searchedAt < retryPause {
 			return 0, false
 		}
-		if !p.makeRoom(c, 0, need, stalledAfter, 0) {
+		if !p.makeRoom(c, 0, need, stalledAfter, false) {
 			p.searchedAt = now()
 			return 0, false
 		}
@@ -146,13 +153,14 @@ func (c *Conn) settle(trusted bool) {
 		if len(p.known) >= maxKnown {
 			clear(p.known)
 		}
-		p.known[c.source.Prefix] = true
+		p.known[c.source.Prefix] = now()
 		p.countStranger(c, -1)
 		p.trusted++
 		p.trustedBytes.Add(c.heldBytes)
 	}
 	c.settled = true
 	c.trusted.Store(trusted)
+	p.crowd.wake()
 }
 
 // Leave takes the connection out of its port without closing it.

@@ -3,7 +3,7 @@
 //
 // A full port makes room by closing the connections that have gone unused for
 // longest. So clients that connect and then send or read nothing lock nobody
-// out, however many they are. On a port with TLS, strangers also get only a part
+// out, however many they are, and those that are busy take turns. On a port with TLS, strangers also get only a part
 // of the cores, which their addresses share equally.
 package conns
 
@@ -46,6 +46,10 @@ type Limits struct {
 	// Grace, unless zero, is how long a connection that is in its handshake is unused before it may
 	// be closed. New connections wait for that. ServeTLS sets it.
 	Grace time.Duration
+	// Busy, unless zero, is the same for one that has been used, which is longer if it is trusted. It needs a server that obeys Conn.Dismiss.
+	Busy time.Duration
+	// GrowthBytes is the most that the protocol which a handshake chooses adds to a connection. It is set aside until then.
+	GrowthBytes int64
 }
 
 // A Port accepts connections within its Limits.
@@ -55,24 +59,27 @@ type Port struct {
 	// trustedBytes is a part of heldBytes, and count is the size of open.
 	trustedBytes, count atomic.Int64
 
+	crowd crowd
+
 	mu   sync.Mutex
 	open map[*Conn]struct{}
 	// strangers counts those that are not trusted, on a port with a Grace.
 	strangers map[source]int
-	trusted   int                   // the others
-	known     map[netip.Prefix]bool // the sources of trusted connections, past ones too
+	trusted   int                            // the others
+	known     map[netip.Prefix]time.Duration // the sources of trusted connections, past ones too, and when each last brought one
 	// closingBytes is held by the connections that were closed for room, and are still being served.
 	closingBytes int64
 	closed       sync.Cond // says that it has fallen
 	// searchedAt is when Reserve last found too few stalled connections.
 	searchedAt time.Duration
+	chargedAt  time.Duration // the same for Charge
 	lobbyUntil time.Duration // see lobbyTime
 }
 
 // NewPort returns a Port without connections.
 func NewPort(limits Limits) *Port {
-	p := &Port{limits: limits, open: map[*Conn]struct{}{}, strangers: map[source]int{}, known: map[netip.Prefix]bool{}, searchedAt: -retryPause}
-	p.closed.L = &p.mu
+	p := &Port{limits: limits, open: map[*Conn]struct{}{}, strangers: map[source]int{}, known: map[netip.Prefix]time.Duration{}, searchedAt: -retryPause, chargedAt: -retryPause}
+	p.closed.L, p.crowd.changed = &p.mu, make(chan struct{}, 1)
 	return p
 }
 
@@ -122,12 +129,13 @@ func (p *Port) Admit(socket net.Conn) *Conn {
 	c.present, c.leave = context.WithCancel(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for !p.makeRoom(c, 1, openBytes, 0, p.limits.Grace) {
-		p.lobbyUntil = now() + lobbyTime
-		p.mu.Unlock()
-		time.Sleep(retryPause)
-		p.mu.Lock()
+	for !p.makeRoom(c, 1, openBytes, 0, true) {
+		if p.limits.Grace != 0 {
+			p.lobbyUntil = now() + lobbyTime
+		}
+		p.await(c)
 	}
+	p.crowd.waiting.Store(false)
 	p.open[c] = struct{}{}
 	p.count.Add(1)
 	p.countStranger(c, 1)
@@ -140,7 +148,7 @@ func (p *Port) sourceOf(socket net.Conn) source {
 	from := sourceOf(socket)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	from.known = p.known[from.Prefix]
+	_, from.known = p.known[from.Prefix]
 	return from
 }
 
@@ -170,10 +178,9 @@ func (p *Port) rank(c *Conn, lastUse time.Duration) int {
 
 // makeRoom closes others until so many more connections and bytes fit for c, and reports whether
 // they do. Idle connections and crowds of strangers go first, then strangers whose source is not known, and
-// otherwise the longest unused. It spares those
-// that were used within spared, and goes no further than a handshake that was used within grace,
-// unless these are zero. The caller holds mu.
-func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared, grace time.Duration) bool {
+// otherwise the longest unused. It spares those that were used within spared, unless that is zero. If it is
+// graceful it spares the busy too, and closes no trusted connection while a stranger has its grace. The caller holds mu.
+func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared time.Duration, graceful bool) bool {
 	_, counted := p.open[c]
 	places := p.limits.Connections
 	if connections > 0 && now() < p.lobbyUntil {
@@ -203,12 +210,13 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared, grace tim
 	for _, victim := range candidates {
 		// Room to spare only saves searches, which is not worth a write under way.
 		inUse := victim.trusted.Load() && victim.rank > 0
-		if fits(1) || inUse && fits(0) || grace != 0 && !victim.settled && victim.at > began-grace {
+		busy := graceful && victim.isBusy(began)
+		if fits(1) || inUse && fits(0) || graceful && p.hasGrace(victim.Conn, began-victim.at) {
 			break
 		}
-		victim.closingBytes = p.remove(victim.Conn)
-		p.closingBytes += victim.closingBytes
-		victim.Conn.Conn.Close()
+		if !busy {
+			p.evict(victim.Conn)
+		}
 	}
 	return fits(0)
 }
@@ -229,5 +237,6 @@ func (p *Port) remove(c *Conn) (heldBytes int64) {
 	c.count(-heldBytes)
 	c.removed = true
 	c.leave()
+	p.crowd.wake()
 	return heldBytes
 }

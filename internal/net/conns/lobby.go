@@ -24,8 +24,8 @@ func newLobby() *lobby {
 	return l
 }
 
-// put adds a socket. While more than room are waiting it closes the newest of a crowd, or else waits.
-func (l *lobby) put(socket net.Conn, from source, room func() int) {
+// put adds a socket. While more than room are waiting it closes the newest of a crowd, or else waits. It returns how many it has closed.
+func (l *lobby) put(socket net.Conn, from source, room func() int) (closed int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.queues[from] == nil {
@@ -41,10 +41,12 @@ func (l *lobby) put(socket net.Conn, from source, room func() int) {
 			q[len(q)-1].Close()
 			l.queues[l.largest] = q[:len(q)-1]
 			l.count--
+			closed++
 		} else {
 			l.changed.Wait()
 		}
 	}
+	return closed
 }
 
 // take returns the next socket, or nil once the lobby is closed.

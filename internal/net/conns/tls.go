@@ -47,12 +47,16 @@ func ServeTLS(l net.Listener, log *slog.Logger, limits Limits, serve func(*Under
 	go func() {
 		var sweeper epoll.Sweeper
 		for socket := waiting.take(); socket != nil; socket = waiting.take() {
+			p.crowd.behind.Add(-1)
 			go serve(NewUnderTLS(p.Admit(sweeper.Wrap(Tune(socket))), input))
 			p.awaitClosing()
 		}
 	}()
 	room := func() int { return limits.Connections - int(p.count.Load()) }
-	return accept(l, log, func(socket net.Conn) { waiting.put(socket, p.sourceOf(socket), room) })
+	return accept(l, log, func(socket net.Conn) {
+		p.crowd.behind.Add(1)
+		p.crowd.behind.Add(-waiting.put(socket, p.sourceOf(socket), room))
+	})
 }
 
 // SetPatient is epoll.SetPatient, for a connection of ServeTLS.
@@ -73,7 +77,7 @@ type UnderTLS struct {
 
 // NewUnderTLS wraps c. While it is a stranger's, what it reads is paced by input.
 func NewUnderTLS(c *Conn, input *Line) *UnderTLS {
-	c.Charge(tlsBytes)
+	c.Charge(tlsBytes + c.port.limits.GrowthBytes)
 	return &UnderTLS{Conn: c, input: input, paidBytes: handshakeBytes}
 }
 
@@ -92,6 +96,7 @@ func (c *UnderTLS) Await(l *Line, more func(context.Context) error) error {
 
 // Settle ends the handshake, and says whether it showed a credential. It must not be called during a Read.
 func (c *UnderTLS) Settle(trusted bool) error {
+	c.Free(c.port.limits.GrowthBytes)
 	if c.settle(trusted); trusted {
 		return nil
 	}

@@ -2,7 +2,6 @@ package conns
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"runtime"
@@ -12,8 +11,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func from(ip string) *socket { return &socket{from: net.ParseIP(ip)} }
@@ -285,10 +282,8 @@ func TestMoreWritersThanPlacesTakeTurns(t *testing.T) {
 		}
 		waited := time.Since(began)
 		writes.Wait()
-		var shown error
 		if cut.Load() > 0 || waited > MaxHandshakeWait {
-			shown = fmt.Errorf("%d writes were cut off, and the last writer waited %v for a place", cut.Load(), waited)
+			t.Errorf("%d writes were cut off, and the last writer waited %v for a place", cut.Load(), waited)
 		}
-		known.Bug(t, "crowded-write-port-cuts-writes", shown)
 	})
 }

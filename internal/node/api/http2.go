@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
@@ -40,11 +42,14 @@ type http2Server struct {
 
 type http2Conn struct {
 	*secureConn
-	account *conns.Conn
-	state   *tls.ConnectionState
+	account   *conns.Conn
+	state     *tls.ConnectionState
+	began     time.Time
+	requests  atomic.Int32 // in progress
+	dismissed atomic.Bool
 }
 
-type stateKey struct{}
+type connKey struct{}
 
 func newHTTP2(addr net.Addr, h http.Handler, logger *slog.Logger) *http2Server {
 	s := &http2Server{addr: addr, handler: h, ready: make(chan net.Conn), closed: make(chan struct{})}
@@ -60,7 +65,7 @@ func newHTTP2(addr net.Addr, h http.Handler, logger *slog.Logger) *http2Server {
 			WriteByteTimeout: pieceTimeout,
 		},
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
-			return context.WithValue(conns.NewContext(c.(*http2Conn).account), stateKey{}, c.(*http2Conn).state)
+			return context.WithValue(conns.NewContext(c.(*http2Conn).account), connKey{}, c)
 		},
 		DisableGeneralOptionsHandler: true,
 	}
@@ -105,15 +110,22 @@ func (s *http2Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			headBytes, fields = headBytes+len(name)+len(value), fields+1
 		}
 	}
-	account, bytes := conns.FromContext(r.Context()), server.RequestBytes(headBytes, fields+len(r.Trailer))
-	r.TLS = r.Context().Value(stateKey{}).(*tls.ConnectionState)
+	c := r.Context().Value(connKey{}).(*http2Conn)
+	account, bytes := c.account, server.RequestBytes(headBytes, fields+len(r.Trailer))
+	r.TLS = c.state
 	stranger := len(r.TLS.PeerCertificates) == 0
 	if stranger {
 		// Its body lies unread for as long as it does not take the reply.
 		bytes += int64(min(uint64(r.ContentLength), streamWindowBytes))
 	}
 	account.Use(0)
-	bytes, ok := account.Reserve(bytes)
+	ok := true
+	if c.requests.Add(1) == 1 && !stranger { // A port that is full of connections still takes one request on each, as it does with HTTP/1.
+		account.Charge(bytes)
+	} else {
+		bytes, ok = account.Reserve(bytes)
+	}
+	defer c.requests.Add(-1)
 	if !ok && stranger {
 		panic(http.ErrAbortHandler) // This resets the stream. A refusal could lie unread too.
 	} else if !ok {
@@ -121,6 +133,10 @@ func (s *http2Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer account.Free(bytes)
+	if account.Wanted() && time.Since(c.began) > leastTurn && !c.dismissed.Load() && account.Dismiss() {
+		c.dismissed.Store(true)
+		w.Header().Set("Connection", "close") // net/http then sends GOAWAY, and ends the connection after its last reply.
+	}
 	if fields > server.MaxFields {
 		w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 	} else {

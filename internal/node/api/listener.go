@@ -22,6 +22,8 @@ const (
 	// idleTimeout outlasts the 10 or 15 minutes for which load balancers and CDNs keep a connection. If
 	// we closed it first, a request that crossed the close would fail. A full port closes idle ones sooner.
 	idleTimeout = 16 * time.Minute
+	// leastTurn is how long a connection that carries many writes at once keeps its place in a crowded port.
+	leastTurn = time.Second
 	// publisherFavor is how much longer than a stranger's a publisher's connection counts
 	// as used. It covers the wait for a seal, so strangers cannot cut that short.
 	publisherFavor = httpwire.MaxWait
@@ -36,6 +38,7 @@ func newHTTP1(h http.Handler, log *slog.Logger) *server.Server {
 
 // Serve serves HTTP/1 without TLS until l is closed.
 func Serve(l net.Listener, h http.Handler, log *slog.Logger, limits conns.Limits) error {
+	limits.Busy = conns.UseGrace
 	return newHTTP1(h, log).Listen(l, limits)
 }
 
@@ -43,7 +46,7 @@ func Serve(l net.Listener, h http.Handler, log *slog.Logger, limits conns.Limits
 // HTTP/2, since a write waits seconds for its seal and would hold a whole connection.
 // Whoever connects with a certificate that is revoked is a stranger.
 func ServeTLS(l net.Listener, config *tls.Config, revoked func(*x509.Certificate) bool, h http.Handler, log *slog.Logger, limits conns.Limits) error {
-	config = config.Clone()
+	config, limits.Busy, limits.GrowthBytes = config.Clone(), conns.UseGrace, http2Bytes
 	config.NextProtos = []string{"h2", "http/1.1"}
 	http1, http2 := newHTTP1(h, log), newHTTP2(l.Addr(), h, log)
 	defer http2.Close()
@@ -59,7 +62,7 @@ func ServeTLS(l net.Listener, config *tls.Config, revoked func(*x509.Certificate
 			log.Debug("a handshake failed", "remote", account.RemoteAddr().String(), "err", err)
 			account.Close()
 		case state.NegotiatedProtocol == "h2":
-			http2.serve(&http2Conn{c, account, state})
+			http2.serve(&http2Conn{secureConn: c, account: account, state: state, began: time.Now()})
 		default:
 			http1.ServeTLS(account, c, state)
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -40,6 +41,8 @@ type stream struct {
 	delay   time.Duration // as the publisher asked
 	proving bool          // it speaks httpwire.ProvenStreamProtocol
 	place   float64       // its publisher's among a crowd, from 0 to 1
+	// dismissed says that newcomers wait for its place in the port.
+	dismissed atomic.Bool
 
 	mu      sync.Mutex
 	ready   []*submission // with results to collect
@@ -80,10 +83,26 @@ func (s *Server) writeStream(x *exchange) error {
 	st.socket, st.teller = x.conn, time.AfterFunc(time.Hour, st.tell)
 	defer s.senders.addStream(st, p.id.Name)()
 	st.teller.Reset(0)
-	for number := uint64(0); st.receive(ctx, buffered.Reader, p, number); {
-		number++
+	for number, began := uint64(0), time.Now(); st.receive(ctx, buffered.Reader, p, number); number++ {
+		if x.conn.Wanted() && time.Since(began) > leastTurn && !st.dismissed.Load() && x.conn.Dismiss() {
+			st.dismiss()
+		}
 	}
 	return nil
+}
+
+// dismiss takes the stream's credit away, so that it can end with its last results. A publisher who goes on sending only gets a while.
+func (st *stream) dismiss() {
+	st.dismissed.Store(true)
+	time.AfterFunc(httpwire.DefaultWait, st.close)
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.tellAfter(0)
+}
+
+func (st *stream) close() {
+	st.end()
+	st.conn.Close()
 }
 
 // receive submits the next message, and reports whether it could.
@@ -222,6 +241,10 @@ func (st *stream) tell() {
 	progress := httpwire.Progress{
 		Epoch: newest.Epoch, MapVersion: newest.MapVersion, CreditBytes: uint64(level), RestMillis: uint32(s.cfg.Writer.Rest().Milliseconds()),
 	}
+	dismissed := st.dismissed.Load()
+	if dismissed {
+		progress.CreditBytes = 1
+	}
 	var frames []byte
 	var results report
 	for i, sub := range ready {
@@ -238,9 +261,8 @@ func (st *stream) tell() {
 		frames = httpwire.AppendEmptyFrame(frames)
 	}
 	_ = st.conn.SetWriteDeadline(time.Now().Add(pieceTimeout))
-	if _, err := st.conn.Write(frames); err != nil {
-		st.end()
-		st.conn.Close()
+	if _, err := st.conn.Write(frames); err != nil || dismissed && len(st.owed) == 0 {
+		st.close()
 	}
 
 	st.mu.Lock()

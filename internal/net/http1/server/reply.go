@@ -193,7 +193,7 @@ func (w *reply) writeHead(out *bytes.Buffer) {
 	if w.body != nil && w.body.hopeless() {
 		w.request.Close = true
 	}
-	if w.request.Close {
+	if w.request.Close = w.request.Close || w.conn.account.Dismiss(); w.request.Close {
 		b = append(b, "\r\nConnection: close"...)
 	} else if w.request.ProtoMinor == 0 {
 		b = append(b, "\r\nConnection: keep-alive"...)

@@ -136,11 +136,11 @@ func (s *Server) tryShortcut(c *conn, data []byte, headBytes int, began time.Tim
 	return nil, err
 }
 
-// fill makes r of what buffered has returned, and reports whether that starts with a ShortRequest.
+// fill makes r of what buffered has returned, and reports whether that starts with a ShortRequest. Only the long way can end a connection with its reply.
 func (r *ShortRequest) fill(c *conn, data []byte, headBytes int, began time.Time) bool {
 	r.conn, r.headBytes, r.Began = c, headBytes, began
 	// The buffer stays as it is until r has been served.
-	return headBytes > 0 && r.parse(unsafe.String(&data[0], headBytes), data[headBytes:])
+	return headBytes > 0 && !c.account.Wanted() && r.parse(unsafe.String(&data[0], headBytes), data[headBytes:])
 }
 
 func (r *ShortRequest) empty() {
