@@ -113,6 +113,10 @@ func (n *Node) Tick() {
 	if n.session.Tick() {
 		n.reattest()
 	}
+	if n.session.TurnedLate() {
+		n.log.NeedEpoch()
+		n.reads.KeepPastSoon()
+	}
 	n.hearsay.Tick()
 	n.intake.Tick()
 	n.schedule.Tick(n.queue.DelayOf(cores.ForSeal))
@@ -201,4 +205,11 @@ func (n *Node) reportDamage(number uint32, err error) {
 
 func (n *Node) reportFailedRead(number uint32, seq uint64) {
 	n.env.Post(func() { n.recovery.DoubtPin(number, seq) })
+}
+
+func (n *Node) reportChecked(epoch uint64, err error) {
+	if err != nil {
+		n.env.Log().Error("an epoch has failed its check", "epoch", epoch, "error", err)
+	}
+	n.env.Post(n.log.NeedEpoch)
 }

@@ -125,6 +125,7 @@ type logHost struct{ n *Node }
 
 func (h logHost) Stuck() bool                    { return h.n.room.Stuck() }
 func (h logHost) Notices() []byte                { return h.n.hearsay.ForLog() }
+func (h logHost) Trimming()                      { h.n.reads.KeepPastSoon() }
 func (h logHost) NeedsMend(s *shards.Shard) bool { return h.n.peers.MayNeedMend(s) }
 func (h logHost) Logged(took time.Duration)      { h.n.schedule.Logged(took) }
 func (h logHost) Noticed(err error)              { h.n.noticed.Add(err) }

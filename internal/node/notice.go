@@ -70,7 +70,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.links.Welcome(newcomers)
 		n.recovery.ReviewMirrors()
 	}
-	if n.log.AddEpoch(); !steady {
+	if n.log.Noticed(m); !steady {
 		n.readers.Publish(m)
 	}
 	n.reportHealth()

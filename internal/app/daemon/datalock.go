@@ -12,10 +12,14 @@ import (
 )
 
 // watchDataLock ends the process once its data folder is no longer the one that it locked, as
-// when a volume is mounted late. It would confirm writes in files that no restart finds, and
-// create new ones among another folder's.
+// when a volume is mounted late. It would create new files among another folder's. Nothing is
+// confirmed meanwhile, since each log looks for its own file after a sync.
 func (p *process) watchDataLock(ctx context.Context, lock *registry.DataLock) {
-	for wait.For(ctx, machine.Beat-machine.SinceBeat(time.Now())) {
+	step := machine.Beat
+	if !p.Self.ID.IsSealer() && !p.Self.ID.IsArchive() {
+		step = watchInterval
+	}
+	for wait.For(ctx, machine.UntilStep(time.Now(), step)) {
 		if lock.Lost() {
 			p.env.Fail(fmt.Errorf("%s was removed, replaced or mounted over while in use", p.Path(registry.DataDir)))
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file gives a process its peers' addresses while DNS is down. Each process looks up the peers that it has been
@@ -47,7 +46,7 @@ func (p *process) keepNames(ctx context.Context) {
 	p.env.expect(p.Self)
 	go func() {
 		var saved uint64
-		for wait.For(ctx, watchInterval) {
+		for nextChores(ctx) {
 			if state := p.gate.ledger(); state != nil {
 				for _, n := range state.Nodes {
 					if n != nil {

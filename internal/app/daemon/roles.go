@@ -59,12 +59,12 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	}
 	go p.governMemory(ctx, n, grown)
 	go func() {
-		for rest := n.Reads().FirstMapDelay(); wait.For(ctx, rest); {
+		for rest := n.Reads().FirstMapDelay(); wait.For(ctx, rest) && n.Reads().AwaitOldMap(ctx); {
 			rest = n.Reads().KeepMap()
 		}
 	}()
 	go func() {
-		for rest := n.Reads().FirstMapDelay(); wait.For(ctx, rest); {
+		for rest := n.Reads().FirstMapDelay(); wait.For(ctx, rest) && n.Reads().AwaitArchives(ctx); {
 			rest = n.Reads().KeepArchives()
 		}
 	}()
@@ -88,7 +88,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 
 func (p *process) keepPast(ctx context.Context, service *reads.Service) {
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for rest := time.Duration(0); wait.For(ctx, rest); {
+	for rest := time.Duration(0); service.AwaitPast(ctx, rest); {
 		var err error
 		if rest, err = service.KeepPast(); err != nil {
 			warnings.Do(func() {

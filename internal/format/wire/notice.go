@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -125,6 +127,15 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.List(c, &n.Unsigned)
 	codec.Optional(c, &n.Seats)
 	codec.Optional(c, &n.Signature)
+}
+
+// Repeats reports whether n says of its node's shards and their holders just what an earlier notice did.
+func (n *Notice) Repeats(old *Notice) bool {
+	same := func(a, b SealedShard) bool {
+		return a.Shard == b.Shard && a.Cut == b.Cut && a.Generation == b.Generation && bytes.Equal(a.Hi, b.Hi) && a.AbsorbedEpoch == b.AbsorbedEpoch &&
+			slices.Equal(a.Members, b.Members) && slices.Equal(a.Learners, b.Learners) && slices.Equal(a.Leaving, b.Leaving)
+	}
+	return slices.EqualFunc(n.Shards, old.Shards, same) && slices.Equal(n.Peers, old.Peers) && slices.Equal(n.Pins, old.Pins)
 }
 
 func (n *Notice) hasMerging() bool {

@@ -61,20 +61,32 @@ type noticesEntry []wire.Notice
 
 func (e *noticesEntry) Walk(c *codec.C) { codec.List(c, (*[]wire.Notice)(e)) }
 
-// NewTalk returns a Talk that starts from the WAL's last record of notices, which may be nil.
+// Logged returns the notices in some of the WAL's records, and those in the last of them.
+func Logged(records [][]byte) (all, last []*wire.Notice) {
+	for _, record := range records {
+		var notices noticesEntry
+		if last = nil; codec.Decode(record, &notices) != nil {
+			continue
+		}
+		for i := range notices {
+			last = append(last, &notices[i])
+		}
+		all = append(all, last...)
+	}
+	return all, last
+}
+
+// NewTalk returns a Talk that starts from the notices in the WAL's last record of them.
 // It calls act with what the peers have confirmed, oldest first, whenever that has changed.
 func NewTalk(
-	env machine.Env, session *session.Session, table *shards.Table, recovery Recovery, record *Record, logged []byte, act func([]*wire.Notice),
+	env machine.Env, session *session.Session, table *shards.Table, recovery Recovery, record *Record, logged []*wire.Notice, act func([]*wire.Notice),
 ) *Talk {
 	h := &Talk{
 		env: env, session: session, shards: table, recovery: recovery, act: act,
 		record: record, callers: map[wire.Peer]bool{}, askAt: env.Now() + askInterval,
 	}
-	var notices noticesEntry
-	if codec.Decode(logged, &notices) == nil {
-		for i := range slices.Backward(notices) {
-			_, _ = h.record.Add(&notices[i]) // The peers have what fails.
-		}
+	for _, notice := range slices.Backward(logged) {
+		_, _ = h.record.Add(notice) // The peers have what fails.
 	}
 	return h
 }

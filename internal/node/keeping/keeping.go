@@ -20,6 +20,9 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
+// rootRest is how seldom a node that has never been a keeper writes its root. Its WAL has the others.
+const rootRest = 2 * time.Minute
+
 // A Service is a [machine.Machine]. Every node runs one, since any may be named a keeper at any time.
 type Service struct {
 	*keeper.Keeper
@@ -28,7 +31,8 @@ type Service struct {
 	newest  atomic.Pointer[Root]
 	files   rootFiles
 	writing bool
-	noticed bool // this boot has had a notice; it belongs to the node's loop
+	writeAt time.Duration // the soonest for a node that has never been a keeper
+	noticed bool          // this boot has had a notice; it belongs to the node's loop
 
 	statements *statements.Holder
 	fetching   bool
@@ -51,9 +55,7 @@ func Open(env machine.Env, fs vfs.FS, dir string) (*Service, error) {
 	if err := s.openStatements(fs, dir); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	if held, err := s.statements.Join(&wire.Stated{Statement: root.statement}); err == nil {
-		s.statements.Take(held)
-	}
+	s.Recall(root.statement)
 	return s, nil
 }
 
@@ -70,7 +72,7 @@ func (s *Service) Store(root Root) {
 
 func (s *Service) write() {
 	root := s.Newest()
-	if s.writing || root.Epoch <= s.files.epoch() {
+	if s.writing || root.Epoch <= s.files.epoch() || s.Stored() == (wire.Register{}) && s.env.Now() < s.writeAt {
 		return
 	}
 	if held := s.statements.Annexed(); held != nil {
@@ -82,6 +84,7 @@ func (s *Service) write() {
 		// After an error the next root tries again.
 		switch s.writing = false; {
 		case err == nil:
+			s.writeAt = s.env.Now() + rootRest
 			s.write()
 		case errors.Is(err, errSync):
 			s.env.Fail(err)

@@ -11,7 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// This file keeps the newest statement (S5). It is written with each root, and so costs no sync of its own.
+// This file keeps the newest statement (S5). It is written with each root, here or in the WAL, and so costs no sync of its own.
 // Only a new annex is fetched and written, with the statement that it came with.
 
 // openStatements takes the stored statement once its name is durable, since the last process may have died before that.
@@ -33,6 +33,13 @@ func (s *Service) Statements() *statements.Holder {
 		return new(statements.Holder)
 	}
 	return s.statements
+}
+
+// Recall takes a statement from the node's own disk, unless it is damaged or no news. It may be called from anywhere.
+func (s *Service) Recall(statement []byte) {
+	if held, err := s.statements.Join(&wire.Stated{Statement: statement}); err == nil {
+		s.statements.Take(held)
+	}
 }
 
 // Noticed takes a sealer's notice to this boot, with its statement. It is called on the node's loop, before Store gets that notice's root.

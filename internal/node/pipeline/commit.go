@@ -19,7 +19,7 @@ import (
 
 // A checkpoint trims the WAL, and logs the unsealed batches again. It comes once those are
 // one part in checkpointShare of a log of MinCheckpointBytes or more. At the latest it comes when the
-// log has grown by as much as the node may lead, which a restart can replay in a few epochs, or after checkpointInterval.
+// log has grown by as much as the node may lead, which a restart can replay in a few epochs, or after checkpointInterval if it has any batch.
 const (
 	checkpointShare    = 8
 	MinCheckpointBytes = 16 << 20
@@ -295,7 +295,7 @@ func (c *Committer) trim() {
 // checkpointDue reports whether the log has grown enough, has grown old, or has lost records.
 func (c *Committer) checkpointDue() bool {
 	limitBytes := min(max(checkpointShare*c.allowance.HeldBytes, MinCheckpointBytes), c.memoryBytes, c.allowance.Limit())
-	return c.log.lost || c.log.bytes >= limitBytes || c.env.Now()-c.checkpointAt >= checkpointInterval
+	return c.log.lost || c.log.bytes >= limitBytes || c.log.written && c.env.Now()-c.checkpointAt >= checkpointInterval
 }
 
 // checkpoint begins a checkpoint. Each logged batch is in the store, on its way there, or
@@ -303,11 +303,13 @@ func (c *Committer) checkpointDue() bool {
 // that lags holds no old segment back. Neither does a store that is never idle.
 func (c *Committer) checkpoint() {
 	c.checkpointing, c.checkpointAt, c.log.next.checkpoint = true, c.env.Now(), true
-	c.awaited = c.outstanding
+	c.awaited, c.log.written = c.outstanding, false
+	c.log.host.Trimming()
 	for _, s := range c.shards.All() {
 		s.Batches(func(batch *replica.Batch) {
 			if batch.Logged {
 				c.log.add(batchRecord, batch.Raw)
+				c.log.written = true
 			}
 		})
 		s.RepeatOutcomes(c.log.AddOutcomes)

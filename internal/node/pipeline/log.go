@@ -40,6 +40,8 @@ type LogHost interface {
 	Stuck() bool
 	// Notices returns the newest notices as they are to be logged, or nil.
 	Notices() []byte
+	// Trimming tells that the notices which have been logged so far are about to go.
+	Trimming()
 	// NeedsMend reports whether the logged batches of s may be the last trace of its records.
 	NeedsMend(s *shards.Shard) bool
 	// Logged tells how long an append took.
@@ -72,14 +74,16 @@ type Log struct {
 	lost bool
 	// unsettled says that the batches which were replayed are not durable before the first append.
 	unsettled bool
-	notices   []byte // from the replay
+	// written says that the segments may have batches.
+	written bool
+	epochs  epochs
 	// removeOld deletes the segments before a checkpoint, once its records are durable.
 	removeOld func() error
 }
 
 // NewLog returns a Log that has yet to be opened.
 func NewLog(env machine.Env, session *session.Session, table *shards.Table, store *store.Store, host LogHost) *Log {
-	return &Log{env: env, session: session, shards: table, store: store, host: host}
+	return &Log{env: env, session: session, shards: table, store: store, host: host, written: true}
 }
 
 // Open replays the WAL in dir into the replicas, which link what they can once

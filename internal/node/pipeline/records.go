@@ -14,11 +14,12 @@ import (
 
 // The kinds of WAL record.
 const (
-	batchRecord    = 1 // an encoded wire.Batch
-	epochRecord    = 2 // an encoded epochEntry
-	storedRecord   = 3 // an encoded storedEntry
-	noticesRecord  = 4 // an encoded noticesEntry
-	outcomesRecord = 5 // an encoded replica.Outcomes, from format 5 on
+	batchRecord     = 1 // an encoded wire.Batch
+	epochRecord     = 2 // an encoded epochEntry
+	storedRecord    = 3 // an encoded storedEntry
+	noticesRecord   = 4 // an encoded noticesEntry
+	outcomesRecord  = 5 // an encoded replica.Outcomes, from format 5 on
+	statementRecord = 6 // a signed statement, from format 6 on
 )
 
 var errUnknownKind = fmt.Errorf("%w: unknown kind of record", codec.ErrVersion)
@@ -67,6 +68,7 @@ func (e *storedEntry) Walk(c *codec.C) {
 // AddBatch logs a batch, and touches its shard once that is durable.
 func (l *Log) AddBatch(s *shards.Shard, batch *replica.Batch) {
 	l.add(batchRecord, batch.Raw)
+	l.written = true
 	l.next.batches = append(l.next.batches, loggedBatch{s, batch})
 }
 
@@ -80,7 +82,11 @@ func (l *Log) AddEpoch() {
 		if body := l.host.Notices(); body != nil {
 			l.add(noticesRecord, body)
 		}
+		if body := l.session.Statement(); body != nil {
+			l.add(statementRecord, body)
+		}
 		l.addCuts()
+		l.epochs.logged, l.epochs.loggedAt = l.session.Epoch(), l.env.Now()
 	}
 	l.cuts = nil
 }
@@ -130,7 +136,11 @@ func (l *Log) replay(record []byte) error {
 		return nil
 	}
 	if body, ok := bytes.CutPrefix(record, []byte{noticesRecord}); ok {
-		l.notices = bytes.Clone(body)
+		l.epochs.replayNotices(bytes.Clone(body))
+		return nil
+	}
+	if body, ok := bytes.CutPrefix(record, []byte{statementRecord}); ok {
+		l.epochs.statement = bytes.Clone(body)
 		return nil
 	}
 	if body, ok := bytes.CutPrefix(record, []byte{outcomesRecord}); ok {
@@ -154,12 +164,6 @@ func (l *Log) replay(record []byte) error {
 		l.shards.Add(m.shard).Replay(m.Mark, m.retired)
 	}
 	return nil
-}
-
-// TakeNotices returns the last record of notices that the replay found, or nil.
-func (l *Log) TakeNotices() (body []byte) {
-	body, l.notices = l.notices, nil
-	return body
 }
 
 // EachBatch reads the batches that are on the disk, stored or not. It does not run on the loop.

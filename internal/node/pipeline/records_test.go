@@ -26,6 +26,7 @@ type host struct {
 func (h *host) Stuck() bool                { return h.stuck }
 func (*host) Notices() []byte              { return []byte("notices") }
 func (*host) NeedsMend(*shards.Shard) bool { return false }
+func (*host) Trimming()                    {}
 func (*host) Logged(time.Duration)         {}
 func (h *host) Noticed(err error)          { h.noticed = append(h.noticed, err) }
 
@@ -43,7 +44,7 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 		{batchRecord, wire.BatchVersion + 1, codec.ErrVersion},
 		{epochRecord, wire.Version + 1, codec.ErrVersion},
 		{outcomesRecord, 2, codec.ErrVersion},
-		{outcomesRecord + 1, wire.Version, errUnknownKind},
+		{statementRecord + 1, wire.Version, errUnknownKind},
 	} {
 		fs := vfs.NewMem()
 		l, _ := newLog(t)
@@ -125,7 +126,7 @@ func TestR1ABatchIsDurableOnlyAfterItsAppendAndOutlastsARestart(t *testing.T) {
 	}
 	var got []wire.Position
 	restarted.Shards.Add(3).Batches(func(b *replica.Batch) { got = append(got, b.Position) })
-	if notices := again.TakeNotices(); !slices.Equal(got, []wire.Position{batch.Position}) || string(notices) != "notices" || restarted.Session.Root().Epoch != 1 {
+	if notices, _ := again.TakeNotices(); !slices.Equal(got, []wire.Position{batch.Position}) || string(slices.Concat(notices...)) != "notices" || restarted.Session.Root().Epoch != 1 {
 		t.Errorf("replayed the batches %v, the notices %q and the root of epoch %d", got, notices, restarted.Session.Root().Epoch)
 	}
 }

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -49,6 +50,11 @@ func (s *Service) KeepArchives() time.Duration {
 		}
 	}
 	return max(minMapRest, s.FirstMapDelay())
+}
+
+// AwaitArchives waits until the registry has some, and reports false once ctx has ended.
+func (s *Service) AwaitArchives(ctx context.Context) bool {
+	return s.awaitView(ctx, func(v *view) bool { return v.archived })
 }
 
 // Archives returns the list of archives, which is empty if there are none. The caller must not change it.

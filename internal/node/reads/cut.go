@@ -15,8 +15,8 @@ import (
 
 // This file finds the state that answers for a key at an epoch.
 
-// A cut is one shard as sealed in one epoch, with a top opening that has been
-// checked against that epoch's root.
+// A cut is one shard as sealed in one epoch. That of a source has a top opening
+// that has been checked against that epoch's root.
 type cut struct {
 	shardRange
 	epoch, seq uint64
@@ -80,11 +80,16 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 		i = state.layout.find(key)
 	}
 	switch {
-	case i >= 0 && state.cuts != nil:
-		return s.sourceOf(&state.cuts[i], key, false)
-	case i >= 0 && len(state.packed) > 0:
-		shard := state.layout[i].shard
-		return s.oldSource(cutName{epoch, shard}, key, oneKey, func() (*cut, error) { return s.unpack(state, i, v.holdingOf(shard)) })
+	case i < 0 || state.tops.failed.Load():
+	case state.cuts != nil:
+		if s.checked(v, state, i) {
+			return s.sourceOf(&state.cuts[i], key, false)
+		}
+	default:
+		src, err := s.oldSource(cutName{epoch, state.layout[i].shard}, key, oneKey, func() (*cut, error) { return s.unpackChecked(v, state, i) })
+		if !state.tops.failed.Load() {
+			return src, err
+		}
 	}
 	// The node was not told of the key at that epoch, or has forgotten. Its disk or a sealer knows
 	// which shard had it: perhaps one on this disk, which has since split the key off.
@@ -280,7 +285,7 @@ func (s *Service) widen(src source, r *commitment.Request) error {
 
 // newestCut returns the latest epoch's cut of a shard, or nil.
 func (v *view) newestCut(shard uint32) *cut {
-	if i, ok := v.index[shard]; ok && v.latest().cuts != nil {
+	if i, ok := v.index[shard]; ok {
 		return &v.latest().cuts[i]
 	}
 	return nil

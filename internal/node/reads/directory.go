@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -153,7 +154,13 @@ func (s *Service) KeepMap() time.Duration {
 	if d.fetch(s, askPatiently[*wire.Map]) != nil {
 		return max(minMapRest, s.FirstMapDelay())
 	}
+	s.past.hurry()
 	return max(minMapRest, time.Duration(len(d.current.Load().peers))*mapGap)
+}
+
+// AwaitOldMap waits until KeepMap has something to fetch, and reports false once ctx has ended.
+func (s *Service) AwaitOldMap(ctx context.Context) bool {
+	return s.awaitView(ctx, func(v *view) bool { return !v.empty() && !s.fresh(s.directory.current.Load(), v) })
 }
 
 // shardMap returns the newest whole map that can be had.

@@ -126,16 +126,19 @@ func futureEpoch(epoch uint64) error {
 func (s *Service) waitFor(ctx context.Context, epoch uint64, wait time.Duration) *view {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	for {
-		v := s.view.Load()
-		if v.epoch >= epoch || ctx.Err() != nil {
-			return v
-		}
+	s.awaitView(ctx, func(v *view) bool { return v.epoch >= epoch })
+	return s.view.Load()
+}
+
+// awaitView waits for a view that is wanted, and reports false if ctx ends first.
+func (s *Service) awaitView(ctx context.Context, wanted func(*view) bool) bool {
+	for v := s.view.Load(); !wanted(v) && ctx.Err() == nil; v = s.view.Load() {
 		select {
 		case <-v.replaced:
 		case <-ctx.Done():
 		}
 	}
+	return ctx.Err() == nil
 }
 
 // Ready is Serving for a node that also gets each new epoch.

@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -17,11 +16,11 @@ import (
 
 // PublishHearsay replaces all that was published since the start. The notices are ascending, and each may have
 // only some of the node's shards. It must not follow Publish. The errors are those of Publish.
-func (s *Service) PublishHearsay(notices []*wire.Notice) (err error) {
+func (s *Service) PublishHearsay(notices []*wire.Notice) error {
 	v := new(view)
 	for _, n := range notices {
-		next, e := s.extend(v, n, nil)
-		if err = errors.Join(err, e); next == nil {
+		next, err := s.extend(v, n, nil)
+		if err != nil {
 			return err
 		}
 		for id, p := range v.peers {
@@ -35,15 +34,16 @@ func (s *Service) PublishHearsay(notices []*wire.Notice) (err error) {
 		s.silentUntil.CompareAndSwap(nil, new(s.cfg.Now()))
 	}
 	s.install(v)
-	return err
+	return nil
 }
 
 // lastKnown returns the latest epoch at which a node that goes by hearsay knows key's shard, or else the
-// newest. When all stop at once, a notice may have reached the members of one shard and none of another's.
+// newest. When all stop at once, a notice may have reached the members of one shard and none of another's,
+// and dormant members may not have stored it.
 func (s *Service) lastKnown(v *view, key []byte, minEpoch uint64) uint64 {
 	for i := len(v.epochs) - 1; i >= 0; i-- {
 		state := v.epochs[i]
-		if epoch := state.root.Epoch; epoch >= minEpoch && epoch+s.lagEpochs >= s.heard.Load() && state.layout.find(key) >= 0 {
+		if epoch := state.root.Epoch; epoch >= minEpoch && epoch+s.lagEpochs+MostUnstoredEpochs >= s.heard.Load() && state.layout.find(key) >= 0 {
 			return epoch
 		}
 	}

@@ -128,6 +128,11 @@ func TestAKeptPageProvesNoKeyOutsideItsPage(t *testing.T) {
 func TestAReadThatCannotWaitIsPutOff(t *testing.T) {
 	c := readstest.New(t, readstest.Options{Starts: []string{""}})
 	n, epoch := c.Nodes[0], c.Seal(put("short", "one"), put("empty", ""), put("long", string(make([]byte, 20_000))))
+	first := []proving.Lookup{{Epoch: epoch, Key: []byte("absent")}}
+	if n.Reads.KeysAtOnce(nil, first); !errors.Is(first[0].Err, reads.ErrSoon) {
+		t.Errorf("the epoch's first read got %v, want ErrSoon", first[0].Err)
+	}
+	must(n.Reads.Shard(nil, epoch, 0))
 	before := n.Store.Stats().DiskReads
 	for key, want := range map[string]error{"absent": nil, "empty": nil, "short": reads.ErrSoon, "long": reads.ErrAlone} {
 		l := []proving.Lookup{{Epoch: epoch, Key: []byte(key)}}

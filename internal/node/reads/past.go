@@ -3,9 +3,11 @@ package reads
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file keeps on disk what reads of the past need from the sealers, so that they go on when
@@ -22,14 +25,21 @@ import (
 //
 // The folder is only a cache. All is checked against a signed root whenever it is read, and what is missing
 // or wrong is fetched again. It is synced all the same, since one power cut may take the sealers too.
+// A small node writes many epochs at once. Until then its WAL has their notices, which a start gives to Recall.
 
 const (
 	// pastTurns is how many readers use the folder at once.
 	pastTurns = 4
 	// After pastTimeout a reader leaves the disk, which may hang, and asks a sealer.
 	pastTimeout = line.MaxWait + 500*time.Millisecond
-	// maxPastRest is the longest that a new epoch is in memory alone.
+	// maxPastRest is the time between two steps of the work.
 	maxPastRest = time.Second
+	// MostUnstoredEpochs is how many epochs a node may have in memory alone, if nothing has needed them.
+	MostUnstoredEpochs = 64
+	// RunBytes is the size from which epochs are written without waiting for more.
+	RunBytes = 256 << 10
+	// recordedCutBytes is about what an epoch's record has for each shard.
+	recordedCutBytes = 400
 	// pastStepFiles bounds the files of each kind that one call of KeepPast checks or writes.
 	pastStepFiles = 64
 	maxDoubts     = 1024
@@ -38,17 +48,25 @@ const (
 
 var errPastSlow = errors.New("the disk is slow")
 
-// A pastName names a file: a tile of the root log, with headerLevel the headers under one, or with epochLevel an epoch.
+// A pastName names a file: a tile of the root log, with headerLevel the headers under one, or with epochLevel
+// the records of an epoch and of so many more after it.
 type pastName struct {
-	level  int
-	number uint64
+	level        int
+	number, more uint64
 }
 
+func epochName(epoch uint64) pastName { return pastName{level: epochLevel, number: epoch} }
+
 const headerLevel, epochLevel = -1, -2
+
+func (n pastName) has(epoch uint64) bool { return epoch >= n.number && epoch-n.number <= n.more }
 
 func (n pastName) String() string {
 	switch n.level {
 	case epochLevel:
+		if n.more > 0 {
+			return fmt.Sprint("epoch.", n.number, "+", n.more)
+		}
 		return fmt.Sprint("epoch.", n.number)
 	case headerLevel:
 		return fmt.Sprint("headers.", n.number)
@@ -61,38 +79,92 @@ func parsePastName(text string) (n pastName, ok bool) {
 		n.level = headerLevel
 	} else if _, err := fmt.Sscanf(text, "tile.%d.%d", &n.level, &n.number); err != nil {
 		n.level = epochLevel
-		_, _ = fmt.Sscanf(text, "epoch.%d", &n.number) // Any other text fails the comparison.
+		_, _ = fmt.Sscanf(text, "epoch.%d+%d", &n.number, &n.more) // Any other text fails the comparison.
 	}
-	return n, n.String() == text
+	return n, n.String() == text && n.more < MostUnstoredEpochs
 }
 
 type past struct {
 	line *line.Line
+	due  chan struct{} // has a value if KeepPast is not to wait
 
 	mu      sync.Mutex
 	doubted map[pastName]bool
 	fetched map[uint64]*epochRecord // by Cuts, and not yet written
-	// epochBytes has the room that each epoch's file takes, once this process has written or read it.
-	epochBytes map[uint64]int64
+	// recalled has the WAL's epochs, until they are known to be in files.
+	recalled map[uint64]*epochRecord
+	// runs has the file of each epoch that shares one, and is nil until the folder is listed. An epoch's own file goes before that.
+	runs map[uint64]pastName
+	// epochBytes has the room that each file of epochs takes, once this process has written or read it.
+	epochBytes map[pastName]int64
+	keptEpoch  uint64 // the newest as of the last KeepPast
 
 	// The rest belongs to KeepPast. files has every file of the folder, and how much of it
 	// is known to be right: so many hashes or headers, or 1 for an epoch. Or it has doubtedFile.
 	files        map[pastName]int
 	credit       time.Duration // for requests to the sealers
 	headersFirst bool
+	// unfinished says that the last step left work that needs no credit, and asks that some waits for credit.
+	unfinished, asks bool
 }
 
 func newPast() *past {
 	return &past{
-		line: line.New(pastTurns), doubted: map[pastName]bool{}, fetched: map[uint64]*epochRecord{}, epochBytes: map[uint64]int64{},
+		line: line.New(pastTurns), unfinished: true, due: make(chan struct{}, 1),
+		doubted: map[pastName]bool{}, fetched: map[uint64]*epochRecord{}, epochBytes: map[pastName]int64{},
 	}
 }
 
+// KeepPastSoon ends the wait of AwaitPast, since the WAL is about to lose its notices, or the sealers may have stopped.
+func (s *Service) KeepPastSoon() { s.past.hurry() }
+
+func (p *past) hurry() {
+	select {
+	case p.due <- struct{}{}:
+	default:
+	}
+}
+
+// notePublished has the new epochs written once they are many or large, or memory is about to forget them.
+func (s *Service) notePublished(v *view) {
+	p := s.past
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	unkept := v.epoch - min(v.epoch, p.keptEpoch)
+	if unkept >= min(MostUnstoredEpochs, uint64(len(v.epochs)-1)) || unkept*uint64(len(v.holdings))*recordedCutBytes >= RunBytes || v.hearsay {
+		p.hurry()
+	}
+}
+
+// AwaitPast waits for the rest that KeepPast has asked for, and then until that has something to do. It has the
+// same caller, and reports false once ctx has ended.
+func (s *Service) AwaitPast(ctx context.Context, rest time.Duration) bool {
+	p := s.past
+	if !wait.For(ctx, rest) || p.unfinished {
+		return ctx.Err() == nil
+	}
+	var credited <-chan time.Time
+	if p.asks {
+		credited = time.After(-p.credit)
+	}
+	from := s.cfg.Now()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-p.due:
+	case <-credited:
+	}
+	p.credit += s.cfg.Now().Sub(from)
+	return true
+}
+
 // KeepPast writes the newest epochs to disk, deletes what is no longer needed, and fetches
-// some of what the node has missed. It returns when to call it again, and what the disk
+// some of what the node has missed. It returns the least time until the next call, and what the disk
 // refused. Calls must not overlap. No reader waits for it.
 func (s *Service) KeepPast() (rest time.Duration, err error) {
 	p, v := s.past, s.view.Load()
+	p.unfinished, p.asks = v.empty() || v.hearsay, false
+	defer func() { p.unfinished = p.unfinished || err != nil }()
 	s.findSpareMap()
 	s.storeMap()
 	if rest = min(maxPastRest, s.cfg.Settings.EpochInterval); v.empty() {
@@ -106,10 +178,10 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 	p.credit = min(p.credit, 0) + rest
 	tiles := wantedTiles(v, cmp.Or(s.cfg.LogEpochs, defaultLogEpochs))
 	for name := range p.files {
-		if name.level == epochLevel && s.provable(v, name.number) != nil || name.level != epochLevel && !tiles.has(name) {
+		if name.level == epochLevel && !v.provesAny(name) || name.level != epochLevel && !tiles.has(name) {
 			if e := s.cfg.FS.Remove(s.pastPath(name)); e == nil || errors.Is(e, fs.ErrNotExist) {
 				delete(p.files, name)
-				p.noteSize(name, 0)
+				p.noteFile(name, 0)
 			} else {
 				err = e
 			}
@@ -140,7 +212,7 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 
 // mayAsk reports whether to make a request now. All nodes together make one in gap.
 func (s *Service) mayAsk(gap time.Duration) bool {
-	if s.past.credit <= 0 {
+	if s.past.asks = true; s.past.credit <= 0 {
 		return false
 	}
 	s.past.credit -= gap * time.Duration(s.nodeCount())
@@ -161,17 +233,41 @@ func (s *Service) listPast() (map[pastName]int, error) {
 	if err := durable.MakeDir(s.cfg.FS, s.cfg.Dir); err != nil {
 		return nil, err
 	}
-	texts, err := s.cfg.FS.List(s.cfg.Dir)
+	names, err := s.pastNames()
 	if err != nil {
 		return nil, err
 	}
 	files := map[pastName]int{}
-	for _, text := range texts {
+	for _, name := range names {
+		files[name] = 0
+	}
+	s.past.noteRuns(names, true)
+	return files, nil
+}
+
+func (s *Service) pastNames() (names []pastName, _ error) {
+	texts, err := s.cfg.FS.List(s.cfg.Dir)
+	for _, text := range slices.Sorted(slices.Values(texts)) {
 		if name, ok := parsePastName(text); ok {
-			files[name] = 0
+			names = append(names, name)
 		}
 	}
-	return files, nil
+	return names, err
+}
+
+// noteRuns takes a listing of the folder. A reader's does not replace that of KeepPast.
+func (p *past) noteRuns(names []pastName, replace bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.runs != nil && !replace {
+		return
+	}
+	p.runs = map[uint64]pastName{}
+	for _, name := range names {
+		for i := uint64(0); name.more > 0 && i <= name.more; i++ {
+			p.runs[name.number+i] = name
+		}
+	}
 }
 
 // writePast writes a file in place. A tile only grows, so its readers are not disturbed.
@@ -190,20 +286,21 @@ func (s *Service) writePast(name pastName, data []byte, right int) error {
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		s.past.files[name] = right
-		s.past.noteSize(name, len(data))
+		s.past.noteFile(name, len(data))
 	}
 	return err
 }
 
-// noteSize takes the length of a file, which is zero once it is gone.
-func (p *past) noteSize(name pastName, length int) {
+// noteFile takes the length of a file, which is zero once it is gone.
+func (p *past) noteFile(name pastName, length int) {
 	if name.level != epochLevel {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.epochBytes[name.number] = durable.RoomFor(int64(length)); length == 0 {
-		delete(p.epochBytes, name.number)
+	if p.epochBytes[name] = durable.RoomFor(int64(length)); length == 0 {
+		delete(p.epochBytes, name)
+		maps.DeleteFunc(p.runs, func(_ uint64, run pastName) bool { return run == name })
 	}
 }
 
@@ -212,8 +309,8 @@ func (s *Service) EpochFileBytes(epochs wire.Epochs) (sizeBytes int64) {
 	p, pins := s.past, s.view.Load().pins
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for epoch, fileBytes := range p.epochBytes {
-		if epochs.Has(epoch) && !slices.Contains(pins, epoch) {
+	for name, fileBytes := range p.epochBytes {
+		if epochs.Has(name.number+name.more) && !slices.ContainsFunc(pins, name.has) {
 			sizeBytes += fileBytes
 		}
 	}
@@ -227,13 +324,15 @@ func (p *past) doubt(name pastName) {
 	if len(p.doubted) < maxDoubts {
 		p.doubted[name] = true
 	}
+	p.hurry()
 }
 
 func (p *past) takeDoubts() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for name := range p.doubted {
-		if _, ok := p.files[name]; ok {
+		_, inRun := p.runs[name.number]
+		if _, ok := p.files[name]; ok || inRun && name.level == epochLevel {
 			p.files[name] = doubtedFile
 		}
 	}

@@ -119,10 +119,69 @@ func TestEveryProvableEpochAnswersWithoutSealers(t *testing.T) {
 					t.Errorf("the root of epoch %d: got %v, %v", epoch, root, err)
 				}
 			}
-			if got := pastFiles(n, "epoch"); len(got) != 10 {
+			epochs := 0
+			for _, name := range pastFiles(n, "epoch") {
+				var first, more int
+				_, _ = fmt.Sscanf(name, "epoch.%d+%d", &first, &more)
+				epochs += 1 + more
+			}
+			if got := pastFiles(n, "epoch"); epochs != 10 {
 				t.Errorf("the disk has %v, want the pin and the window's 9", got)
 			}
 		})
+	}
+}
+
+func TestEpochsThatShareAFileAreServedAndMendedOneByOne(t *testing.T) {
+	c, r := readstest.New(t, readstest.Options{Nodes: 1, Window: 30}), rand.New(rand.NewPCG(1, 2))
+	n, history := c.Nodes[0], churn(c, r, []map[string]string{{}}, 12)
+	keepPast(n, 1)
+	if got := pastFiles(n, "epoch"); !slices.Equal(got, []string{"epoch.0+12"}) {
+		t.Fatalf("the disk has %v, want one file", got)
+	}
+	changePast(t, n, "epoch.0+12", func(file []byte) []byte { file[len(file)/2] ^= 1; return file })
+	restart(c, n)
+	refused := func() (epochs int) {
+		c.SealersDown.Store(true)
+		defer c.SealersDown.Store(false)
+		for epoch := range uint64(len(history)) {
+			if refusal(c, n, epoch, "a") != nil {
+				epochs++
+			} else {
+				wantRead(t, c, n, epoch, "a", valueIn(history[epoch], "a"))
+			}
+		}
+		return epochs
+	}
+	if got := refused(); got != 1 {
+		t.Errorf("one flipped bit cost %d epochs", got)
+	}
+	if keepPast(n, 2); refused() != 0 {
+		t.Error("the damaged epoch was not fetched again")
+	}
+}
+
+func TestTheWALsNoticesStandInForEpochsThatWereNotWritten(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	n := c.Nodes[0]
+	keepPast(n, 1)
+	var notices []*wire.Notice
+	for i := range 5 {
+		c.Seal(put("a", fmt.Sprint(i+1)))
+		notice, _ := c.Notice(n)
+		notices = append(notices, notice)
+	}
+	c.SealersDown.Store(true)
+	c.Restart(n)
+	n.Reads.Recall(notices)
+	c.Seal()
+	for range 2 { // The second time they are in files.
+		for _, notice := range notices {
+			wantRead(t, c, n, notice.Epoch, "a", fmt.Sprint(notice.Epoch))
+			must(n.Reads.Consistency(notice.Epoch, 7))
+		}
+		keepPast(n, 1)
+		restart(c, n)
 	}
 }
 
@@ -188,7 +247,9 @@ func TestAStoredEpochThatIsWrongIsNotServedAndIsMended(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := readstest.New(t, readstest.Options{Nodes: 1})
 			n := c.Nodes[0]
+			keepPast(n, 1)
 			c.Seal(put("a", "1"), put("z", "1"))
+			keepPast(n, 1)
 			c.Seal(put("z", "2"))
 			keepPast(n, 1)
 			other := must(durable.ReadFile(n.Disk, readstest.PastDir+"/epoch.2"))

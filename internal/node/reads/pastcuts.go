@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
-// This file keeps the provable epochs on disk, one in each file.
+// This file keeps the provable epochs on disk. Those that are written together share a file, up to RunBytes.
 
 const (
 	epochRecordVersion = 1
@@ -26,8 +28,10 @@ type epochRecord struct {
 	terms      savedTerms
 }
 
-// file returns the content of r's file.
-func (r *epochRecord) file() []byte { return frame.Append(frame.Append(nil, r), &r.terms) }
+// appendTo appends r to a file, in which each epoch has two frames.
+func (r *epochRecord) appendTo(file []byte) []byte {
+	return frame.Append(frame.Append(file, r), &r.terms)
+}
 
 // Walk implements codec.Walker.
 func (r *epochRecord) Walk(c *codec.C) {
@@ -84,7 +88,7 @@ func (r *epochRecord) with(other *epochRecord) *epochRecord {
 
 // recordOf returns what memory has of an epoch, or nil.
 func (s *Service) recordOf(state *epochState) *epochRecord {
-	if state == nil || len(state.layout) > 0 && state.cuts == nil && len(state.packed) == 0 {
+	if state == nil || state.tops.failed.Load() {
 		return nil
 	}
 	r := &epochRecord{signedRoot: state.root.Signed, shards: make([]wire.SealedShard, len(state.layout))}
@@ -104,13 +108,55 @@ func (s *Service) recordOf(state *epochState) *epochRecord {
 	return r
 }
 
-// readRecord returns an epoch's file with the shards that are wanted. Only its checksum is checked.
-func (s *Service) readRecord(epoch uint64, wanted func(*wire.SealedShard) bool) (*epochRecord, error) {
-	data, err := durable.ReadFile(s.cfg.FS, s.pastPath(pastName{epochLevel, epoch}))
+// runOf returns the file that an epoch shares with others, if there is one.
+func (s *Service) runOf(epoch uint64) (run pastName, ok bool) {
+	p := s.past
+	p.mu.Lock()
+	run, ok = p.runs[epoch]
+	listed := p.runs != nil
+	if p.mu.Unlock(); listed {
+		return run, ok
+	}
+	names, err := s.pastNames()
+	if err != nil {
+		return run, false
+	}
+	p.noteRuns(names, false)
+	return s.runOf(epoch)
+}
+
+// readFrames returns a file from an epoch's first frame on.
+func (s *Service) readFrames(epoch uint64) ([]byte, error) {
+	name := epochName(epoch)
+	data, err := durable.ReadFile(s.cfg.FS, s.pastPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		if run, ok := s.runOf(epoch); ok {
+			name = run
+			data, err = durable.ReadFile(s.cfg.FS, s.pastPath(name))
+		} else if r := s.past.recall(epoch); r != nil {
+			return r.appendTo(nil), nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	s.past.noteSize(pastName{epochLevel, epoch}, len(data))
+	s.past.noteFile(name, len(data))
+	for range 2 * (epoch - name.number) {
+		size, ok := frame.Size(data)
+		if !ok || size > int64(len(data)) {
+			return nil, frame.ErrBroken
+		}
+		data = data[size:]
+	}
+	return data, nil
+}
+
+// readRecord returns an epoch's record with the shards that are wanted. Only its checksum is checked.
+func (s *Service) readRecord(epoch uint64, wanted func(*wire.SealedShard) bool) (*epochRecord, error) {
+	data, err := s.readFrames(epoch)
+	if err != nil {
+		return nil, err
+	}
 	r := new(epochRecord)
 	if data, err = frame.Next(data, codec.Func(func(c *codec.C) { r.decodeSome(c, wanted) })); err != nil {
 		return nil, err
@@ -134,7 +180,7 @@ func (s *Service) storedEpoch(epoch uint64, wanted func(*wire.SealedShard) bool)
 	got, err := readPast(s, func() (got checked, err error) {
 		defer func() {
 			if err != nil {
-				s.past.doubt(pastName{epochLevel, epoch})
+				s.past.doubt(epochName(epoch))
 			}
 		}()
 		r, err := s.readRecord(epoch, wanted)
@@ -160,6 +206,33 @@ func (s *Service) noteFetched(root *Root, shards []wire.SealedShard) {
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.fetched, func(epoch uint64, _ *epochRecord) bool { return epoch < v.epoch && s.provable(v, epoch) != nil })
 	p.fetched[root.Epoch] = p.fetched[root.Epoch].with(&epochRecord{signedRoot: root.Signed, shards: shards})
+	p.hurry()
+}
+
+// Recall takes the notices that a start has found in the WAL, oldest first. The files may lack their epochs and hashes.
+func (s *Service) Recall(notices []*wire.Notice) {
+	recalled := map[uint64]*epochRecord{}
+	for _, n := range notices {
+		if signed, err := s.checkSigned(n.SignedRoot, n.Epoch); err == nil {
+			s.tail.Add(signed)
+			shards := slices.DeleteFunc(slices.Clone(n.Shards), func(s wire.SealedShard) bool { return s.Absorbed() })
+			recalled[n.Epoch] = recalled[n.Epoch].with(&epochRecord{signedRoot: signed.Bytes(), shards: shards})
+		}
+	}
+	s.past.mu.Lock()
+	defer s.past.mu.Unlock()
+	s.past.recalled = recalled
+}
+
+func (p *past) recall(epoch uint64) *epochRecord {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.recalled[epoch]
+}
+
+// provesAny reports whether a file of epochs has one that is provable.
+func (v *view) provesAny(name pastName) bool {
+	return name.number <= v.epoch && (name.number+name.more >= v.windowStart || slices.ContainsFunc(v.pins, name.has))
 }
 
 // provableEpochs yields the pinned epochs before the window, and then the window's from the newest on.
@@ -181,39 +254,99 @@ func (s *Service) keepEpochs(v *view) (missed []uint64, err error) {
 	p, steps := s.past, 0
 	p.mu.Lock()
 	fetched := maps.Clone(p.fetched)
+	p.keptEpoch = v.epoch
 	p.mu.Unlock()
+	run := epochRun{service: s, fetched: fetched}
 	for epoch := range v.provableEpochs {
-		name := pastName{epochLevel, epoch}
+		name := epochName(epoch)
+		shared, inRun := s.runOf(epoch)
 		right, exists := p.files[name]
+		if !exists && inRun {
+			right = p.files[shared]
+		}
 		if right > 0 && fetched[epoch] == nil {
 			continue
 		}
 		var r *epochRecord
-		if exists && right != doubtedFile {
+		if (exists || inRun) && right != doubtedFile {
 			if r, _ = s.readRecord(epoch, func(*wire.SealedShard) bool { return true }); r == nil {
 				p.files[name] = doubtedFile
 			}
 		}
-		if r != nil && fetched[epoch] == nil {
+		switch {
+		case r != nil && fetched[epoch] == nil && exists:
 			p.files[name] = 1
-		} else if r = r.with(s.recordOf(v.state(epoch))).with(fetched[epoch]); r == nil {
-			if len(missed) < pastStepFiles {
-				missed = append(missed, epoch)
+		case r != nil && fetched[epoch] == nil:
+			p.files[shared] = 1 // It was written whole, and a reader finds any later damage.
+		default:
+			if r = r.with(s.recordOf(v.state(epoch))).with(fetched[epoch]).with(p.recall(epoch)); r == nil {
+				if len(missed) < pastStepFiles {
+					missed = append(missed, epoch)
+				}
+				continue
 			}
-			continue
-		} else if err := s.writePast(name, r.file(), 1); err != nil {
-			return nil, err
+			if err := run.add(epoch, r, exists || inRun || slices.Contains(v.pins, epoch)); err != nil {
+				return nil, err
+			}
 		}
-		p.mu.Lock()
-		if p.fetched[epoch] == fetched[epoch] {
-			delete(p.fetched, epoch)
-		}
-		p.mu.Unlock()
-		if steps++; steps == pastStepFiles {
-			break
+		if steps++; steps == 2*pastStepFiles {
+			p.unfinished = true
+			return missed, run.write()
 		}
 	}
-	return missed, nil
+	if err = run.write(); err == nil && !v.hearsay {
+		p.mu.Lock()
+		p.recalled = nil
+		p.mu.Unlock()
+	}
+	return missed, err
+}
+
+// An epochRun gathers consecutive epochs for one file, from the newest back.
+type epochRun struct {
+	service *Service
+	fetched map[uint64]*epochRecord // as of the start of the step
+	first   uint64
+	records [][]byte
+	bytes   int
+}
+
+// add takes an epoch, which may have to be alone in its file.
+func (r *epochRun) add(epoch uint64, record *epochRecord, alone bool) error {
+	data := record.appendTo(nil)
+	if alone || epoch+1 != r.first || r.bytes+len(data) > RunBytes || len(r.records) == MostUnstoredEpochs {
+		if err := r.write(); err != nil {
+			return err
+		}
+	}
+	if r.first, r.records, r.bytes = epoch, append(r.records, data), r.bytes+len(data); alone {
+		return r.write()
+	}
+	return nil
+}
+
+func (r *epochRun) write() error {
+	if len(r.records) == 0 {
+		return nil
+	}
+	p, name := r.service.past, pastName{epochLevel, r.first, uint64(len(r.records) - 1)}
+	slices.Reverse(r.records)
+	data := slices.Concat(r.records...)
+	r.records, r.bytes = nil, 0
+	if err := r.service.writePast(name, data, 1); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for epoch := name.number; name.has(epoch); epoch++ {
+		if name.more > 0 {
+			p.runs[epoch] = name
+		}
+		if p.fetched[epoch] == r.fetched[epoch] {
+			delete(p.fetched, epoch)
+		}
+	}
+	return nil
 }
 
 // fetchEpochs asks the sealers for the node's shards as they were at some epochs.

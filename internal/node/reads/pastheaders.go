@@ -40,7 +40,7 @@ func leavesOf(tile tlog.Tile) tlog.Tile {
 
 // storedHeaders returns a file of packed headers, unchecked. One that cannot be read has none.
 func (s *Service) storedHeaders(number uint64) []byte {
-	data, _ := durable.ReadFile(s.cfg.FS, s.pastPath(pastName{headerLevel, number}))
+	data, _ := durable.ReadFile(s.cfg.FS, s.pastPath(pastName{level: headerLevel, number: number}))
 	return data
 }
 
@@ -98,7 +98,7 @@ func (s *Service) loggedRoot(epoch uint64) (*Root, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, name := s.key.Load(), pastName{headerLevel, tileOver(epoch, 0)}
+	key, name := s.key.Load(), pastName{level: headerLevel, number: tileOver(epoch, 0)}
 	signed, err := readStoredLog(s, v.latest().root, func(log tlog.HashReader) (*verify.SignedRoot, error) {
 		header, ok := s.headerIn(s.storedHeaders(name.number), epoch)
 		if !ok {
@@ -120,8 +120,9 @@ func (s *Service) loggedRoot(epoch uint64) (*Root, error) {
 func (s *Service) keepHeaders(v *view, wanted tileSet) error {
 	files, steps := s.past.files, 0
 	for leaves, width := range wanted.all {
-		name := pastName{headerLevel, leaves.number}
+		name := pastName{level: headerLevel, number: leaves.number}
 		if leaves.level > 0 || steps == pastStepFiles {
+			s.past.unfinished = s.past.unfinished || leaves.level == 0
 			break
 		} else if files[name] >= width || files[leaves] < width {
 			continue

@@ -50,7 +50,7 @@ func (t tileSet) all(yield func(pastName, int) bool) {
 	for level := 0; t.size>>(wire.TileHeight*level) > 0; level++ {
 		hashes := t.size >> (wire.TileHeight * level)
 		visit := func(number uint64) bool {
-			return number*tileWidth >= hashes || yield(pastName{level, number}, int(min(hashes-number*tileWidth, tileWidth)))
+			return number*tileWidth >= hashes || yield(pastName{level: level, number: number}, int(min(hashes-number*tileWidth, tileWidth)))
 		}
 		for number := hashes/tileWidth + 1; number > tileOver(t.first, level); number-- {
 			if !visit(number - 1) {
@@ -91,7 +91,7 @@ func (r tileReader) under(root *Root) tlog.HashReader {
 	return tlog.TileHashReader(tlog.Tree{N: int64(root.LogSize), Hash: root.logHash}, r)
 }
 
-func nameOf(tile tlog.Tile) pastName { return pastName{tile.L, uint64(tile.N)} }
+func nameOf(tile tlog.Tile) pastName { return pastName{level: tile.L, number: uint64(tile.N)} }
 
 func hashIndex(name pastName, i int) int64 {
 	return tlog.StoredHashIndex(wire.TileHeight*name.level, int64(name.number)*tileWidth+int64(i))
@@ -174,6 +174,7 @@ func (s *Service) keepTiles(v *view, wanted tileSet) (diskErr error) {
 			load(name, func(tile tlog.Tile) ([]byte, error) { return s.fetchTile(askPatiently, tile) })
 		}
 		if steps++; steps == pastStepFiles || diskErr != nil {
+			s.past.unfinished = true
 			break
 		}
 	}

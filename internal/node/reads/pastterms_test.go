@@ -28,6 +28,7 @@ func TestARestartedPrimaryDerivesNoTermsForItsWindow(t *testing.T) {
 				Shape: scheme.Shape{Top: []int{2}, Lower: []int{4, 16, 16}}, Starts: []string{""}, Nodes: 1, PageRecords: 3,
 			})
 			n, key := c.Nodes[0], func(i int) string { return fmt.Sprintf("%04d", i) }
+			keepPast(n, 1)
 			for epoch := range epochs {
 				var writes []wire.Write
 				for i := 0; i < keys; i += 1 + min(epoch, 1)*99 {

@@ -78,6 +78,9 @@ func (s *Service) sourceWithin(waits patience, epoch uint64, key []byte) (source
 	} else if old, ok := s.oldCuts.get(cutName{epoch, shard}); ok && old.covers(key) {
 		c = old
 	}
+	if !state.tops.passed.Load() && (c == nil || state.cuts != nil) {
+		return source{}, ErrSoon // It needs a pairing.
+	}
 	if prover != nil && c != nil {
 		if version := c.version.Load(); version != nil {
 			return source{c, version, prover}, nil

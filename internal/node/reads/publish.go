@@ -2,7 +2,6 @@ package reads
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -15,16 +14,14 @@ import (
 // it later. Calls must not overlap, and one for an epoch that is not newer does
 // nothing.
 //
-// If the top openings fail their check (R15), Publish reports that and publishes
-// the epoch without them. Readers then get them from a sealer. It also reports
-// opening terms that fail theirs, which readers then derive.
+// It fails only for a false root. Config.Checked hears of the top openings and the terms, now or when they are first read.
 func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	old := s.view.Load()
 	if !old.empty() && n.Epoch <= old.epoch {
 		return nil
 	}
 	v, err := s.extend(old, n, versions)
-	if v == nil {
+	if err != nil {
 		return err
 	}
 	s.openings.age()
@@ -34,7 +31,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	v.clock = old.clock.hear(n, v.latest().root.Time, s.cfg.Uptime())
 	v.published = s.cfg.Now()
 	s.install(v)
-	return err
+	return nil
 }
 
 // install shows v to readers.
@@ -42,12 +39,13 @@ func (s *Service) install(v *view) {
 	old := s.view.Swap(v)
 	s.Heard(v.epoch)
 	close(old.replaced)
+	s.notePublished(v)
 	if v.mapVersion > old.mapVersion {
 		s.tellOfMap()
 	}
 }
 
-// extend returns old with one more epoch. It returns a view beside an error if only openings or terms failed.
+// extend returns old with one more epoch.
 func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (*view, error) {
 	root, err := s.learnRoot(n.SignedRoot, n.Epoch)
 	if err != nil {
@@ -61,7 +59,7 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 		v.peers[p.ID] = p
 	}
 	n, versions = v.setAbsorbedApart(n, versions)
-	state := &epochState{root: root}
+	state := &epochState{root: root, tops: new(topsCheck)}
 	state.layout, v.index = layoutOf(n.Shards, old)
 	state.cuts, v.holdings = make([]cut, len(n.Shards)), make([]*holding, len(n.Shards))
 	for i := range n.Shards {
@@ -78,16 +76,12 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 			state.cuts[at].attach(versions[i])
 		}
 	}
-	topsErr, termsErr := s.checkEpoch(root, n, v)
-	if topsErr != nil {
-		state.cuts = nil
-		err = fmt.Errorf("reads: the top openings of epoch %d: %w", n.Epoch, topsErr)
+	if s.awaited(v) {
+		s.checked(v, state, -1)
 	}
-	if termsErr != nil {
-		err = errors.Join(err, fmt.Errorf("reads: epoch %d: %w", n.Epoch, termsErr))
-	}
+	s.keepCopies(n, v)
 	s.remember(v, old.epochs, state)
-	return v, err
+	return v, nil
 }
 
 // layoutOf returns the layout of shards and each one's place in it. They are the

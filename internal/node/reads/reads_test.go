@@ -289,13 +289,23 @@ func TestWrongTopOpeningIsNeverServed(t *testing.T) {
 	c.Tamper = func(n *wire.Notice) { n.Shards[0].TopB = n.Shards[1].TopB }
 	n.Deaf = true
 	epoch := c.Seal(put("a", "1"), put("z", "2"))
-	if err := n.Reads.Publish(c.Notice(n)); err == nil {
-		t.Error("Publish accepted a wrong top opening")
+	// One epoch is first read while it is recent, and the other once it is packed.
+	for range 5 {
+		if err := n.Reads.Publish(c.Notice(n)); err != nil {
+			t.Fatal(err)
+		}
+		c.Seal()
 	}
-	c.SealersDown.Store(true)
-	wantRefusal(t, refusal(c, n, epoch, "a"), httpwire.Unavailable, 2, 3)
-	c.SealersDown.Store(false)
-	wantRead(t, c, n, epoch, "a", "1")
+	for i, epoch := range []uint64{epoch + 4, epoch} {
+		if got := n.FailedChecks.Load(); got != int64(i) {
+			t.Errorf("%d checks have failed after reads of %d epochs", got, i)
+		}
+		c.SealersDown.Store(true)
+		wantRefusal(t, refusal(c, n, epoch, "a"), httpwire.Unavailable, 2, 3)
+		c.SealersDown.Store(false)
+		c.Wait(time.Minute)
+		wantRead(t, c, n, epoch, "a", "1")
+	}
 }
 
 func TestLateCutIsRefusedUntilOffered(t *testing.T) {

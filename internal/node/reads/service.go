@@ -58,6 +58,9 @@ type Config struct {
 	Replica func(shard uint32) *commitment.Prover
 	// Damaged is told that the shard's newest sealed state failed a check.
 	Damaged func(shard uint32, err error)
+	// Checked, unless nil, is told that an epoch's top openings have had their check, and so are being served. Its error is
+	// of openings that failed, which readers then get from a sealer, or of terms that failed, which they derive.
+	Checked func(epoch uint64, err error)
 	// PinFailed, unless nil, is told that the store did not give a version of a pinned epoch.
 	PinFailed func(shard uint32, seq uint64)
 	// Now returns the time, of which only differences matter.
@@ -99,6 +102,8 @@ type Service struct {
 	oldRoots  *cache[uint64, *Root]
 	listed    listing
 
+	provenBefore uint64 // the proofs as of the last Publish
+
 	asking                                                          atomic.Int64
 	proofs, pageMisses, openingMisses, slowOpenings, sealerRequests atomic.Uint64
 }
@@ -121,6 +126,9 @@ func New(cfg Config) (*Service, error) {
 	}
 	if cfg.Within == nil {
 		cfg.Within = func(_ time.Duration, work func()) bool { work(); return true }
+	}
+	if cfg.Checked == nil {
+		cfg.Checked = func(uint64, error) {}
 	}
 	s := &Service{
 		cfg: cfg, params: key.Params(), checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),

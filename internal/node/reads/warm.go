@@ -86,7 +86,7 @@ func (s *Service) Fill(idle func() bool) func() {
 			h.filledPages = 0
 			continue
 		}
-		if h.filledPages == math.MaxInt || records <= 0 || v.latest().cuts == nil {
+		if h.filledPages == math.MaxInt || records <= 0 {
 			continue
 		}
 		p := part{state: v.newestCut(h.shard).version.Load()}

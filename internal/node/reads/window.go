@@ -20,9 +20,10 @@ import (
 const recentEpochs = 3
 
 // An epochState is one epoch as the node's Notice showed it. It has cuts while
-// it is recent and packed afterwards, or neither if its openings were bad.
+// it is recent and packed afterwards.
 type epochState struct {
 	root   *Root
+	tops   *topsCheck
 	layout layout
 	cuts   []cut  // one for each span
 	packed []byte // for each span: seq, then data, B and the A's
@@ -63,7 +64,7 @@ func (s *Service) pack(state *epochState) *epochState {
 			add(&c.top.A[j])
 		}
 	}
-	return &epochState{root: state.root, layout: state.layout, packed: packed}
+	return &epochState{root: state.root, tops: state.tops, layout: state.layout, packed: packed}
 }
 
 // AtHand reports whether a read of key at epoch will probably be quick: whether it needs
@@ -80,7 +81,7 @@ func (s *Service) AtHand(epoch uint64, key []byte) bool {
 // spanOf returns an epoch, and the place in its layout of key's cut. That is -1 if v lacks the cut.
 func (v *view) spanOf(epoch uint64, key []byte) (*epochState, int) {
 	state := v.state(epoch)
-	if state == nil || state.cuts == nil && len(state.packed) == 0 {
+	if state == nil || state.tops.failed.Load() {
 		return nil, -1
 	}
 	return state, state.layout.find(key)

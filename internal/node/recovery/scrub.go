@@ -9,13 +9,15 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// The scrub reads scrubBytes at a time. It means to pass over the store in scrubPeriod,
-// with rests of minScrubRest to maxScrubRest. So it reads at most 43 GB a day.
+// The scrub reads up to scrubBytes at a time, and then rests for as long as those bytes take at its rate. That passes over the store in
+// scrubPeriod, but is at least leastScrubRate a second. With rests of minScrubRest or more, it reads at most 43 GB a day.
 const (
-	scrubBytes   = 1 << 20
-	scrubPeriod  = 6 * time.Hour
-	minScrubRest = 2 * time.Second
-	maxScrubRest = 30 * time.Second
+	scrubBytes     = 1 << 20
+	scrubPeriod    = 6 * time.Hour
+	minScrubRest   = 2 * time.Second
+	leastScrubRate = 2 << 10
+	// A piece counts as leastPieceBytes or more, since it opens files however little it reads.
+	leastPieceBytes = 60 << 10
 )
 
 // A scrubber reads versions piece by piece, checking values against their hashes. A node has one
@@ -91,7 +93,8 @@ func (s *scrubber) tick(list func() []scrubbed) []Job {
 		s.next, s.dueAt = scrubPlace{}, now+minScrubRest
 		return nil
 	}
-	s.running, s.dueAt = true, now+min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
+	perSecond := max(storedBytes/int64(scrubPeriod/time.Second), leastScrubRate)
+	s.running, s.dueAt = true, now+max(time.Duration(min(max(bytes, leastPieceBytes), scrubBytes))*time.Second/time.Duration(perSecond), minScrubRest)
 	at := s.next
 	// A piece of small pages is thousands of reads. Writes must not wait for a core meanwhile.
 	return job(machine.Upkeep, func() { at = s.scrub(versions, at) }, func() []Job {

@@ -27,8 +27,8 @@ type Session struct {
 	keeper   *keeping.Service
 	link     *home.Link
 
-	informed bool
-	noticeAt time.Duration
+	informed, late bool
+	noticeAt       time.Duration
 	// These are as in the newest notice.
 	epoch, windowStart uint64
 	beat               uint64
@@ -70,6 +70,16 @@ func (s *Session) Informed() bool { return s.informed }
 // SinceNotice returns how long ago the last one came, or the process started.
 func (s *Session) SinceNotice() time.Duration { return s.env.Now() - s.noticeAt }
 
+// Late reports whether the next notice should have come.
+func (s *Session) Late() bool { return s.SinceNotice() > s.Interval()+s.Interval()/8 }
+
+// TurnedLate reports that once for each notice.
+func (s *Session) TurnedLate() bool {
+	was := s.late
+	s.late = s.Late()
+	return s.late && !was
+}
+
 // Epoch returns the newest sealed epoch that the node has acted on, from a notice or by hearsay.
 func (s *Session) Epoch() uint64 { return s.epoch }
 
@@ -98,6 +108,14 @@ func (s *Session) Revocations() *pki.Revocations { return &s.revoked }
 // Root returns the newest signed root that the node has had in any boot.
 func (s *Session) Root() keeping.Root { return s.root }
 
+// Statement returns the newest one that the node shows with its annex, or nil.
+func (s *Session) Statement() []byte {
+	if held := s.keeper.Statements().Annexed(); held != nil {
+		return held.Signed
+	}
+	return nil
+}
+
 // ReplayRoot takes a root from the WAL.
 func (s *Session) ReplayRoot(epoch uint64, signed []byte) {
 	if epoch >= s.root.Epoch {
@@ -105,9 +123,12 @@ func (s *Session) ReplayRoot(epoch uint64, signed []byte) {
 	}
 }
 
-// Replayed follows the replay of the WAL, which has the newest root too, or had it alone in earlier releases.
-func (s *Session) Replayed() {
-	if s.keeper != nil && s.keeper.Newest().Epoch > s.root.Epoch {
+// Replayed follows the replay of the WAL, which has the newest root too, and the given statement unless that is nil.
+func (s *Session) Replayed(statement []byte) {
+	if s.keeper == nil {
+		return
+	}
+	if s.keeper.Recall(statement); s.keeper.Newest().Epoch > s.root.Epoch {
 		s.root = s.keeper.Newest()
 	}
 	s.storeRoot()

@@ -11,8 +11,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// pruneEpochs is how often each shard's history is trimmed to the window.
-const pruneEpochs = 16
+// pruneEpochs is how often each shard's history is trimmed to the window. That is done for pruneShards or more at once.
+const pruneEpochs, pruneShards = 16, 16
 
 // Age lets go of what has left the proof window (R16), for a part of the
 // shards each epoch, and of the shards that have left the node.
@@ -20,7 +20,11 @@ func (u *Upkeep) Age() {
 	u.dropShards()
 	u.forgetClues()
 	u.ids.Forget()
-	if !u.commits.Queued() || u.room.Full() { // Otherwise the commit starts it.
+	turn := func(place int) bool {
+		return (uint64(place/pruneShards+u.session.Self().Number())+u.session.Epoch())%pruneEpochs == 0
+	}
+	// A commit is followed by this anyway, and a dormant node has only what the passing of the window leaves.
+	if !u.commits.Queued() && (!u.log.Dormant() || turn(0) || u.room.Lack() != wire.NoReason) || u.room.Full() {
 		u.commits.Tidy()
 	}
 	oldest := u.session.WindowStart()
@@ -32,8 +36,8 @@ func (u *Upkeep) Age() {
 		seqs, unplaced []uint64 // of its pins
 	}
 	var due []dueShard
-	for _, s := range u.shards.All() {
-		if (uint64(s.Shard())+u.session.Epoch())%pruneEpochs != 0 {
+	for i, s := range u.shards.All() {
+		if !turn(i) {
 			continue
 		}
 		seqs, unplaced := u.recovery.AgePins(s.Copy)

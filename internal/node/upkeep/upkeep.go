@@ -25,7 +25,10 @@ type Commits interface {
 }
 
 // A Log is told of each deletion first. See pipeline.Log.
-type Log interface{ AddDropped(numbers []uint32) }
+type Log interface {
+	AddDropped(numbers []uint32)
+	Dormant() bool
+}
 
 // Room says what the node is short of. See space.Room.
 type Room interface {

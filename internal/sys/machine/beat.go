@@ -9,3 +9,8 @@ const Beat = 250 * time.Millisecond
 
 // SinceBeat returns how long after the last Beat a time is.
 func SinceBeat(t time.Time) time.Duration { return t.Sub(t.Truncate(Beat)) }
+
+// UntilStep returns how long after a time the time of day is next a multiple of step, which is a number of beats.
+func UntilStep(t time.Time, step time.Duration) time.Duration {
+	return t.Truncate(step).Add(step).Sub(t)
+}

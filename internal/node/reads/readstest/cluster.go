@@ -99,7 +99,8 @@ type Node struct {
 	// Recovering withholds every prover (R10).
 	Recovering atomic.Bool
 	// Damaged counts the reports of damage.
-	Damaged atomic.Int64
+	FailedChecks atomic.Int64 // of epochs
+	Damaged      atomic.Int64
 
 	provers []atomic.Pointer[commitment.Prover]
 }
@@ -166,6 +167,11 @@ func (c *Cluster) Restart(n *Node) {
 		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()+c.stepped.Load()) },
 		Uptime:  func() time.Duration { return time.Duration(c.elapsed.Load() + c.suspended.Load()) },
 		Damaged: func(uint32, error) { n.Damaged.Add(1) },
+		Checked: func(_ uint64, err error) {
+			if err != nil {
+				n.FailedChecks.Add(1)
+			}
+		},
 		Replica: func(shard uint32) *commitment.Prover {
 			if n.Recovering.Load() {
 				return nil
