@@ -11,7 +11,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 all_cores=$(taskset -pc $$ | sed 's/.*: //')
-: "${PORT:=7400}" "${NODES:=60}" "${SHARDS:=$((NODES * 8 / 3))}" "${RECORDS:=$((SHARDS * 490))}" "${SETTLE:=10}" "${SPAN:=30}"
+: "${PORT:=7400}" "${NODES:=60}" "${SHARDS:=$((NODES * 8 / 3))}" "${RECORDS:=$((SHARDS * 490))}" "${SETTLE:=40}" "${SPAN:=30}"
 : "${NODE_CORES:=$all_cores}" "${OTHER_CORES:=$all_cores}" "${INIT_FLAGS:=}" "${NODE_FLAGS:=}" "${BENCH_FLAGS:=}" "${DURING:=true}"
 
 work=$(mktemp -d)
@@ -41,7 +41,7 @@ for dir in "$work"/reg/machines/*/{sealer,node}-*; do
 	servers+=($!) pid_of[$name]=$!
 done
 until shardroot status >"$work/status" 2>/dev/null && jq -e 'all(.nodes[]; .up) and .shards_under_replicated + .shards_without_primary == 0' "$work/status" >/dev/null; do
-	((SECONDS < 180)) || { tail "$work/log" && exit 1; }
+	((SECONDS < 180)) || { cat "$work/status"; tail "$work/log"; exit 1; } >&2
 	sleep 1
 done
 bench --duration 0 >/dev/null

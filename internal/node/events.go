@@ -19,8 +19,12 @@ import (
 
 // Receive implements machine.Machine.
 func (n *Node) Receive(from wire.Peer, m wire.Message) {
-	if down, ok := m.(*wire.SealerDown); ok {
-		n.onSealerDown(from, down)
+	switch m := m.(type) {
+	case *wire.SealerDown:
+		n.onSealerDown(from, m)
+		return
+	case *wire.Doubt:
+		n.peers.Doubt(from, m)
 		return
 	}
 	if !from.IsSealer() {
@@ -95,6 +99,7 @@ func (n *Node) PeerDown(id wire.Peer) {
 
 // reattest has a new home told of everything that is not sealed.
 func (n *Node) reattest() {
+	n.peers.Wake()
 	for _, s := range n.shards.All() {
 		s.Reattest()
 		n.shards.Touch(s)
@@ -114,11 +119,14 @@ func (n *Node) Tick() {
 		n.reattest()
 	}
 	if n.session.TurnedLate() {
+		n.peers.Wake()
 		n.log.NeedEpoch()
 		n.reads.KeepPastSoon()
 	}
 	n.hearsay.Tick()
-	n.intake.Tick()
+	if n.intake.Tick(); !n.intake.Idle() {
+		n.peers.Stir()
+	}
 	n.schedule.Tick(n.queue.DelayOf(cores.ForSeal))
 	n.tickPeers()
 	n.schedule.TickRescue()
@@ -211,5 +219,10 @@ func (n *Node) reportChecked(epoch uint64, err error) {
 	if err != nil {
 		n.env.Log().Error("an epoch has failed its check", "epoch", epoch, "error", err)
 	}
-	n.env.Post(n.log.NeedEpoch)
+	n.env.Post(func() {
+		if n.log.Dormant() {
+			n.peers.Stir()
+		}
+		n.log.NeedEpoch()
+	})
 }

@@ -79,6 +79,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.appeals.ForgetRates()
 	n.appeals.Sealed()
 	n.terms.Warm()
+	n.peers.Stir()
 }
 
 func (n *Node) onAssignment(m *wire.Assignment) {

@@ -23,6 +23,7 @@ func (n *Node) advanceTouched() {
 		for _, s := range n.shards.TakeTouched() {
 			n.advance(s)
 			n.timeline.Observe(s)
+			n.peers.Advanced(s)
 			n.parts.Count(s)
 			n.links.CountFinished(s)
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -10,7 +11,7 @@ import (
 
 // tickPeers reviews the shards and tells each peer how this node is doing.
 func (n *Node) tickPeers() {
-	if !n.peers.PulseDue() {
+	if n.peers.TellAlive(); !n.peers.PulseDue() {
 		if n.peers.ReviewDue() {
 			n.review()
 		}
@@ -33,7 +34,9 @@ func (n *Node) tickPeers() {
 	}, n.room.Declines)
 	n.aids.AskInPulses()
 	n.room.TellPeers()
-	n.peers.SpacePulses()
+	n.peers.SpacePulses(peers.Repose{
+		Busy: !n.intake.Idle() || n.recovery.Busy() || n.appeals.Pending() || n.log.Waited() > 0, Dormant: n.log.Dormant(),
+	})
 	n.sendToPeers()
 }
 

@@ -101,6 +101,10 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		}
 		return
 	}
+	if alive, ok := m.(*wire.Alive); ok {
+		s.home.HearAlive(from, alive)
+		return
+	}
 	if !from.IsSealer() {
 		if s.stirred = true; !s.log.Receive(from, m) {
 			s.host(from, m)
@@ -108,6 +112,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		return
 	}
 	s.presence.Hear(from, s.env.Now())
+	s.home.HearSealer(from)
 	switch m := m.(type) {
 	case *wire.Consensus:
 		s.doSeats(from, s.amendments.HearLog(m))
@@ -123,6 +128,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.env.Send(from, answer)
 	case wire.ForNode:
 		s.passToNode(from, m)
+	case *wire.Doubt:
+		s.home.Rouse(m.Nodes)
 	case *wire.HoldCost:
 		s.archiving.Hear(from, m)
 	case *wire.CannotCall:
@@ -188,6 +195,7 @@ func (s *Sealer) Tick() {
 		s.clock.Tick(nil)
 	}
 	s.watchSealers()
+	s.broadcast(s.home.Watch())
 	s.publishWait()
 	if !s.current {
 		s.doSeats(0, s.amendments.RecallKey())
@@ -213,7 +221,7 @@ func (s *Sealer) TickDue() time.Duration {
 	if s.stirred || !s.current || s.outbox.Waits() || s.log.Leader() != s.public.Load().Leader {
 		return 0
 	}
-	return min(s.log.TickDue(), s.presence.TickDue(), s.proposer.TickDue())
+	return min(s.log.TickDue(), s.presence.TickDue(), s.proposer.TickDue(), s.home.WatchDue())
 }
 
 // step starts whatever the last event made possible.

@@ -59,6 +59,8 @@ type Pulse struct {
 	WantsMultiproofs, WantsStateDiffs []uint32
 	// Stutters says that it runs too seldom to lead.
 	Stutters bool
+	// Wakes says that it needs the receiver's pulses, which must therefore not sleep.
+	Wakes bool
 }
 
 // ShardBytes is an amount of disk for one shard.
@@ -94,6 +96,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Each(c, &p.WantsMultiproofs, codec.Uint[uint32])
 	codec.Each(c, &p.WantsStateDiffs, codec.Uint[uint32])
 	c.Bool(&p.Stutters)
+	c.Bool(&p.Wakes)
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has

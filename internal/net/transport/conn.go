@@ -15,14 +15,17 @@ import (
 )
 
 const (
-	// pingAfter is a little over an epoch, so that a sealer and a node which
-	// exchange one message an epoch send no pings.
+	// A message is answered with a ping after pingAfter, unless another has gone the other way by then. That is a
+	// little over an epoch, so that a sealer and a node which exchange one message an epoch send no pings.
 	pingAfter = 2200 * time.Millisecond
-	// deadAfter of silence ends a connection. It also keeps TCP's own retry
+	// deadAfter without such an answer ends a connection. It also keeps TCP's own retry
 	// interval from growing past 1.6 s, which bounds the wait after a partition.
 	deadAfter = 5 * time.Second
-	// idleAfter with nothing but pings, the end that dialled hangs up.
-	idleAfter = 30 * time.Second
+	// idleAfter with nothing but pings, the end that dialled hangs up. Streams outlast the sleep of their peers.
+	idleAfter, streamIdleAfter = 30 * time.Second, 45 * time.Second
+
+	// A frame of up to smallBytes comes in one piece with its header.
+	smallBytes = 16<<10 - headerBytes
 
 	// DefaultQueueBytes is that of Config.QueueBytes.
 	DefaultQueueBytes = 32 << 20
@@ -64,9 +67,11 @@ func (l *lane) fill(dst []byte) []byte {
 // A conn is one connection to a peer, from before it is dialled until it ends.
 // It has one goroutine that reads, and another only while there is something to write.
 type conn struct {
-	peer         wire.Peer
-	inbound      bool
-	recycles     bool            // its reader gives each payload back once it is decoded
+	peer    wire.Peer
+	inbound bool
+	// A stream is silent while it has no messages, and its reader gives each payload back once it is decoded.
+	// Any other connection pings all the time, since a caller may wait long for its reply.
+	stream       bool
 	orderedBytes int             // the most that the ordered lane holds
 	payloadBytes uint32          // the most that one message takes
 	ctx          context.Context // ends with the connection, and has the reason as its cause
@@ -79,6 +84,10 @@ type conn struct {
 	writing          bool
 	pinger           *time.Timer
 	lastUsed         time.Time
+	// expecting says that the read deadline is near, and reading that a frame is arriving or being handled.
+	expecting, reading bool
+	// owing says that a frame other than a ping has come since the last went, and asked the same of the other way.
+	owing, asked bool
 }
 
 func (t *Transport) newConn(peer wire.Peer, inbound bool) *conn {
@@ -110,7 +119,14 @@ func (c *conn) connected() bool {
 func (c *conn) wasIdle() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.lastUsed) > idleAfter-deadAfter
+	return time.Since(c.lastUsed) > c.idleTime()-deadAfter
+}
+
+func (c *conn) idleTime() time.Duration {
+	if c.stream {
+		return streamIdleAfter
+	}
+	return idleAfter
 }
 
 // send queues a message without blocking, and reports whether there was room.
@@ -125,9 +141,23 @@ func (c *conn) send(payload []byte, overtake bool) bool {
 	if l.bytes >= limit || len(payload) > int(c.payloadBytes) {
 		return false
 	}
-	l.payloads, l.bytes = append(l.payloads, payload), l.bytes+cap(payload)
+	if l.payloads, l.bytes = append(l.payloads, payload), l.bytes+cap(payload); len(payload) > 0 {
+		if c.asked = true; c.socket != nil && !c.expecting {
+			c.expect(true)
+		}
+	}
 	c.startWriter()
 	return true
+}
+
+// expect sets the time by which the next frame must come, which is soon if one is due. It is called with mu held.
+func (c *conn) expect(due bool) {
+	patience := deadAfter
+	if c.expecting = due || !c.stream; !c.expecting {
+		patience += streamIdleAfter
+	}
+	// This fails only once the socket is closed, which the reader finds.
+	_ = c.socket.SetReadDeadline(time.Now().Add(onStep(patience)))
 }
 
 // startWriter is called with mu held.
@@ -147,10 +177,11 @@ func (c *conn) write() {
 		frames := c.ordered.fill(c.express.fill(buffer[:0]))
 		if len(frames) == 0 {
 			c.writing = false
-			c.pinger.Reset(untilPing())
+			c.setPinger()
 			c.mu.Unlock()
 			return
 		}
+		c.owing = false
 		c.mu.Unlock()
 		if err := conns.WriteWhole(c.socket, frames); err != nil {
 			c.close(err)
@@ -159,19 +190,57 @@ func (c *conn) write() {
 	}
 }
 
-// untilPing returns the time to the beat that is nearest to pingAfter from now.
-func untilPing() time.Duration {
-	const latest = pingAfter + machine.Beat/2
-	return latest - machine.SinceBeat(time.Now().Add(latest))
+// onStep returns the time to the half second that is nearest to d from now, on which an idle process wakes anyway.
+func onStep(d time.Duration) time.Duration {
+	const step = 2 * machine.Beat
+	return d - step/2 + machine.UntilStep(time.Now().Add(d-step/2), step)
+}
+
+// setPinger is called with mu held.
+func (c *conn) setPinger() {
+	if c.owing || c.reading || !c.stream {
+		c.pinger.Reset(onStep(pingAfter + machine.Beat/2))
+	} else {
+		c.pinger.Reset(onStep(max(pingAfter, time.Until(c.lastUsed.Add(streamIdleAfter+machine.Beat)))))
+	}
 }
 
 func (c *conn) ping() {
 	c.mu.Lock()
-	if !c.inbound && time.Since(c.lastUsed) > idleAfter {
+	if !c.inbound && time.Since(c.lastUsed) > c.idleTime() {
 		c.close(errIdle)
 	}
-	c.mu.Unlock()
-	c.send(nil, true)
+	due := c.owing || c.reading || !c.stream
+	if !due && c.ctx.Err() == nil {
+		c.setPinger()
+	}
+	if c.mu.Unlock(); due {
+		c.send(nil, true)
+	}
+}
+
+// begin notes the header of a frame.
+func (c *conn) begin(header uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asked = false; header == pingFrame {
+		return
+	}
+	if !c.expecting && header > smallBytes {
+		c.expect(true)
+	}
+	if c.reading = true; !c.owing && c.stream {
+		c.owing = true
+		c.setPinger()
+	}
+}
+
+// await follows a frame, which may be one of several pieces.
+func (c *conn) await(amid bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reading = false
+	c.expect(amid || c.asked || len(c.ordered.payloads) > 0)
 }
 
 // run sends and receives on socket until the connection ends. It reports
@@ -181,18 +250,15 @@ func (c *conn) run(socket *tls.Conn, receive func(payload []byte) error) (heard 
 	context.AfterFunc(c.ctx, func() { socket.NetConn().Close() })
 	c.mu.Lock()
 	c.socket, c.pinger = socket, time.AfterFunc(pingAfter, c.ping)
+	c.expect(true) // The greeting.
 	c.mu.Unlock()
 	defer c.pinger.Stop()
 	c.send(nil, true)
 
-	frames := frameReader{r: socket, maxBytes: c.payloadBytes, recycled: c.recycles}
-	for {
-		var payload []byte
+	frames := frameReader{r: socket, maxBytes: c.payloadBytes, recycled: c.stream, began: c.begin}
+	for ; ; c.await(frames.missing > 0) {
 		since, amid := time.Now(), frames.missing > 0
-		err := socket.SetReadDeadline(since.Add(deadAfter))
-		if err == nil {
-			payload, err = frames.next()
-		}
+		payload, err := frames.next()
 		if amid {
 			c.arriving.Add(int64(time.Since(since)))
 		}

@@ -48,8 +48,9 @@ func appendFrame(dst, payload []byte, offset int) ([]byte, int) {
 // A frameReader puts messages back together.
 type frameReader struct {
 	r        io.Reader
-	maxBytes uint32 // of a long message
-	recycled bool   // the caller recycles the messages
+	maxBytes uint32              // of a long message
+	recycled bool                // the caller recycles the messages
+	began    func(header uint32) // unless nil, is told of each frame before its body is read
 	header   [headerBytes]byte
 	long     []byte // the long message in progress
 	missing  int    // how many bytes it lacks
@@ -68,7 +69,11 @@ func (f *frameReader) next() ([]byte, error) {
 	if _, err := io.ReadFull(f.r, f.header[:]); err != nil {
 		return nil, err
 	}
-	switch n := binary.BigEndian.Uint32(f.header[:]); {
+	n := binary.BigEndian.Uint32(f.header[:])
+	if f.began != nil {
+		f.began(n)
+	}
+	switch {
 	case n == pingFrame:
 		return nil, nil
 	case n <= pieceBytes:
@@ -83,12 +88,12 @@ func (f *frameReader) next() ([]byte, error) {
 	default:
 		f.long, f.missing = f.room(min(int(n), maxPreallocBytes)), int(n)
 	}
-	have, n := len(f.long), min(f.missing, pieceBytes)
-	f.long = slices.Grow(f.long, n)[:have+n]
+	have, size := len(f.long), min(f.missing, pieceBytes)
+	f.long = slices.Grow(f.long, size)[:have+size]
 	if _, err := io.ReadFull(f.r, f.long[have:]); err != nil {
 		return nil, err
 	}
-	if f.missing -= n; f.missing > 0 {
+	if f.missing -= size; f.missing > 0 {
 		return nil, nil
 	}
 	payload := f.long

@@ -34,9 +34,15 @@ func (t *Transport) streamTo(to wire.Peer) *conn {
 	if p.addr == "" {
 		return nil
 	}
-	p.stream = t.newConn(to, false)
+	p.stream = t.newStream(to, false)
 	go t.dialStream(p.stream, p.addr, p.failures)
 	return p.stream
+}
+
+func (t *Transport) newStream(peer wire.Peer, inbound bool) *conn {
+	c := t.newConn(peer, inbound)
+	c.stream = true
+	return c
 }
 
 func (t *Transport) dialStream(c *conn, addr string, failures int) {
@@ -63,7 +69,6 @@ func (t *Transport) acceptStream(c *conn, socket *tls.Conn) {
 }
 
 func (t *Transport) runStream(c *conn, socket *tls.Conn) (heard bool) {
-	c.recycles = true
 	t.mu.Lock()
 	t.peer(c.peer).calls.Succeed()
 	t.mu.Unlock()

@@ -230,7 +230,7 @@ func (t *Transport) serveInbound(stranger *conns.UnderTLS, socket *tls.Conn) {
 	case visitProtocol:
 		t.serveVisit(socket, request)
 	case streamProtocol:
-		t.acceptStream(t.newConn(from, true), socket)
+		t.acceptStream(t.newStream(from, true), socket)
 	default:
 		t.serveCalls(t.newConn(from, true), socket)
 	}

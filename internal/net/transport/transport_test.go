@@ -176,7 +176,11 @@ func TestSilenceIsNoticedAndHealingReconnects(t *testing.T) {
 	node, sealer, network := pair(t)
 	node.Send(sealer.info.ID, &wire.Hello{Boot: 1})
 	await(t, sealer.received)
+	sealer.Send(node.info.ID, &wire.BootIs{})
+	await(t, node.received)
 	network.Partition(func(_, _ wire.Peer) bool { return true })
+	node.Send(sealer.info.ID, &wire.Hello{Boot: 1})
+	sealer.Send(node.info.ID, &wire.BootIs{})
 	if a, b := await(t, node.down), await(t, sealer.down); a != sealer.info.ID || b != node.info.ID {
 		t.Errorf("the ends were told that %v and %v are down", a, b)
 	}
@@ -184,6 +188,19 @@ func TestSilenceIsNoticedAndHealingReconnects(t *testing.T) {
 	node.Send(sealer.info.ID, &wire.Hello{Boot: 2})
 	if got := await(t, sealer.received).message.(*wire.Hello).Boot; got != 2 {
 		t.Errorf("got boot %d after healing, want 2", got)
+	}
+}
+
+func TestMessagesThatGoOnlyOneWayKeepAConnectionUp(t *testing.T) {
+	t.Parallel()
+	node, sealer, _ := pair(t)
+	for range 8 {
+		node.Send(sealer.info.ID, &wire.Hello{Boot: 1})
+		select {
+		case <-node.down:
+			t.Fatal("a healthy peer was reported down")
+		case <-time.After(time.Second):
+		}
 	}
 }
 

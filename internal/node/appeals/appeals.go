@@ -208,6 +208,9 @@ func (d *Docket) Review() {
 	})
 }
 
+// Pending reports whether Review has any appeal to pursue.
+func (d *Docket) Pending() bool { return len(d.held) > 0 }
+
 // HalfSealed follows the seal in the middle of a halved epoch. That shows no censor, so it uses up none of an appeal.
 func (d *Docket) HalfSealed() {
 	for _, a := range d.held {

@@ -114,6 +114,9 @@ func (l *Link) Ask(call func(wire.Peer) (wire.Message, error)) (reply wire.Messa
 // Home returns the sealer to report to.
 func (l *Link) Home() wire.Peer { return l.Sealers()[0] }
 
+// AtHome reports whether the node's own sealer is its home, and has sent it a notice.
+func (l *Link) AtHome() bool { return l.greeted && l.Home() == l.own }
+
 // learn takes the sealers from a list of peers. Nodes spread over them by number,
 // and those of one home differ in their second choice.
 func (l *Link) learn(peers []wire.PeerInfo) {
@@ -127,7 +130,7 @@ func (l *Link) learn(peers []wire.PeerInfo) {
 		return
 	}
 	slices.Sort(sealers)
-	first := l.self.Number() % len(sealers)
+	first := wire.OwnHome(l.self, len(sealers))
 	order := rotated(sealers, first)
 	if others := order[1:]; len(others) > 0 {
 		copy(others, rotated(others, l.self.Number()/len(sealers)%len(others)))

@@ -81,6 +81,9 @@ func (in *Intake) admit(w *wire.Write, t replica.Ticket, busy wire.Reason, again
 
 // refuses answers a write or a part that s does not take, and reports whether it did.
 func (in *Intake) refuses(s *shards.Shard, id wire.RequestID, puts bool, t replica.Ticket, busy wire.Reason) bool {
+	if s != nil && s.Asleep {
+		in.shards.Touch(s) // If it takes the write, that wakes it.
+	}
 	reason := in.refusal(s, id, puts, busy)
 	if reason == wire.Overloaded && sourceOf(t) == fromBackup {
 		return false

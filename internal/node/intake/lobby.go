@@ -43,3 +43,10 @@ func (l *lobby) tick() (company []*request) {
 	l.requests, l.writes, l.bytes, l.arrivals = nil, 0, 0, 0
 	return company
 }
+
+// Idle reports whether no request waits for a tick, or would.
+func (in *Intake) Idle() bool {
+	in.lobby.mu.Lock()
+	defer in.lobby.mu.Unlock()
+	return in.lobby.crowded == 0
+}

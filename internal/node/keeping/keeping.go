@@ -29,6 +29,8 @@ type Service struct {
 	env machine.Env
 
 	newest  atomic.Pointer[Root]
+	keeps   atomic.Bool
+	logged  atomic.Uint64
 	files   rootFiles
 	writing bool
 	writeAt time.Duration // the soonest for a node that has never been a keeper
@@ -70,9 +72,22 @@ func (s *Service) Store(root Root) {
 	}
 }
 
+// Logged tells that the node's WAL is getting an epoch's notice. It is called on the node's loop.
+func (s *Service) Logged(epoch uint64) {
+	s.logged.Store(epoch)
+	s.env.Post(s.write)
+}
+
+// Keeps reports whether the node has ever been a keeper, which one that is nil has not. It may be called from anywhere.
+func (s *Service) Keeps() bool { return s != nil && s.keeps.Load() }
+
 func (s *Service) write() {
 	root := s.Newest()
-	if s.writing || root.Epoch <= s.files.epoch() || s.Stored() == (wire.Register{}) && s.env.Now() < s.writeAt {
+	if s.keeps.Store(s.Stored() != (wire.Register{})); s.writing || root.Epoch <= s.files.epoch() {
+		return
+	}
+	// After a start, a root that is far ahead of the WAL's notice would make the node refuse to serve that.
+	if !s.Keeps() && s.writeAt != 0 && (s.env.Now() < s.writeAt || s.logged.Load() < root.Epoch) {
 		return
 	}
 	if held := s.statements.Annexed(); held != nil {

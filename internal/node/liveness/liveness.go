@@ -15,6 +15,8 @@ const (
 	CalmPulses = 2
 	// SparsePulses is the same for a peer on whose pulses no failover rests.
 	SparsePulses = 6
+	// SleepPulses is the same for a peer that needs none, because every shard that the two share is asleep.
+	SleepPulses = 128
 	// Silence is how long a peer may be deaf, or take to send its first pulse.
 	Silence = 1500 * time.Millisecond
 
@@ -40,6 +42,7 @@ type Peer struct {
 	doubtedUntil time.Duration // it took a living peer for dead, and is not believed in that
 	wellAt       time.Duration // its last healthy pulse, or when it became a peer
 	hearsAt      time.Duration // when its pulses turned Deaf, if they are
+	askedAt      time.Duration // since when it owes a pulse although it sleeps, or zero
 	broken       bool          // its connection broke after that pulse
 }
 
@@ -48,7 +51,14 @@ func Meet(now time.Duration) Peer { return Peer{wellAt: now, hearsAt: now} }
 
 // Hear notes a message of any kind. One that ends a silence shows how patient to be with the peer.
 func (p *Peer) Hear(now time.Duration) {
-	if late := now - p.heardAt - p.Pulse.Next; p.Pulse.Boot != 0 && !p.broken && late < maxPulseGrace {
+	late := now - p.heardAt - p.Pulse.Next
+	if p.Asleep() {
+		late = 0 // Such pulses are not exact.
+	}
+	if p.askedAt != 0 {
+		late = now - p.askedAt - pulseGrace/2 // A round trip is no lateness.
+	}
+	if p.Pulse.Boot != 0 && !p.broken && late < maxPulseGrace {
 		if p.lateness = max(p.lateness, late); p.givenUpBy != nil {
 			p.givenUpBy.doubtedUntil = now + doubtMemory
 		}
@@ -65,11 +75,26 @@ func (p *Peer) TakePulse(pulse *wire.Pulse, recent uint64, now time.Duration) bo
 	if !p.Pulse.Deaf {
 		p.hearsAt = now
 	}
-	p.Pulse, p.lateness = *pulse, p.lateness-p.lateness/latenessMemory
+	if p.Asleep() && !p.Silent(now) {
+		p.wellAt = now // It would have woken sooner if it had been unwell.
+	}
+	if p.Pulse, p.lateness = *pulse, p.lateness-p.lateness/latenessMemory; !p.Asleep() {
+		p.askedAt = 0
+	}
 	if !pulse.Stuck && pulse.Epoch >= recent {
 		p.wellAt, p.broken = now, false
 	}
 	return true
+}
+
+// Asleep reports whether the peer has said that its next pulse is far off.
+func (p *Peer) Asleep() bool { return p.Pulse.Next > SparsePulses*machine.Beat }
+
+// Rouse notes that the peer has been told to wake at the given time. If it sleeps, it owes a pulse from then on.
+func (p *Peer) Rouse(at time.Duration) {
+	if p.Asleep() && p.askedAt == 0 {
+		p.askedAt = max(at, 1)
+	}
 }
 
 // Break notes that the connection has broken, and reports whether that is news.
@@ -94,6 +119,9 @@ func (p *Peer) GiveUp(other *Peer) { other.givenUpBy = p }
 // Excuse takes a time in which this process was paused off the peer's silence.
 func (p *Peer) Excuse(pause, now time.Duration) {
 	p.wellAt, p.hearsAt, p.heardAt = min(p.wellAt+pause, now), min(p.hearsAt+pause, now), min(p.heardAt+pause, now)
+	if p.askedAt != 0 {
+		p.askedAt = min(p.askedAt+pause, now)
+	}
 }
 
 // grace allows for a peer that has lately been late, unless another node, to which it was
@@ -116,15 +144,28 @@ func (p *Peer) Deadline() time.Duration {
 		return p.wellAt + Silence
 	}
 	// A healthy pulse may be as late as any other message has been.
-	return min(p.heardAt+p.quiet(), p.wellAt+max(p.quiet(), maxUnwell)+p.lateness)
+	return min(p.heardBy(), p.wellAt+max(p.quiet(), maxUnwell)+p.lateness)
 }
 
 // quiet returns for how long the peer may say nothing.
-func (p *Peer) quiet() time.Duration { return min(p.Pulse.Next, SparsePulses*machine.Beat) + p.grace() }
+func (p *Peer) quiet() time.Duration {
+	if p.Asleep() {
+		return min(p.Pulse.Next, 2*SleepPulses*machine.Beat) + maxPulseGrace + p.grace()
+	}
+	return p.Pulse.Next + p.grace()
+}
+
+// heardBy returns when its next message is overdue.
+func (p *Peer) heardBy() time.Duration {
+	if p.askedAt != 0 {
+		return p.askedAt + p.grace()
+	}
+	return p.heardAt + p.quiet()
+}
 
 // Heard reports whether the peer's messages still come, healthy or not.
 func (p *Peer) Heard(now time.Duration) bool {
-	return p.Pulse.Boot != 0 && !p.broken && p.Unheard(now) < p.quiet()
+	return p.Pulse.Boot != 0 && !p.broken && now < p.heardBy()
 }
 
 // Unheard returns how long ago its last message came.

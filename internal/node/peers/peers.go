@@ -31,7 +31,10 @@ type Peer struct {
 	owedPulse   uint64        // the number of the pulse that it was last told to expect
 	led         bool          // it follows this node in some shard, or relies on it, as of the last pulse
 	reliesUntil time.Duration // it leaves the attesting of some shard to this node
-	locals      local.Values
+	// needed says that this node needs its pulses, and lulled that it has been told to expect none for long.
+	needed, lulled bool
+	doubtedUntil   time.Duration
+	locals         local.Values
 }
 
 // NewLocal returns a function that finds a part's own state in a peer. It is for the initializer of a package's variable.
@@ -68,11 +71,19 @@ type Set struct {
 	pulses  uint64
 	writes  uint64 // a fading sum of those taken
 	busy    bool   // as of the last pulse
+
+	// stride is how many beats may pass from the last pulse, at pulsedAt, to the next.
+	stride     uint64
+	pulsedAt   time.Duration
+	anyAwake   bool          // of the shards, as of that pulse
+	awakeUntil time.Duration // no peer sleeps before this
+	watcher    wire.Peer     // the sealer that expects a wire.Alive by aliveAt, or zero
+	aliveAt    time.Duration
 }
 
 // NewSet returns a set that has met nobody.
 func NewSet(env machine.Env, session *session.Session, table *shards.Table) *Set {
-	return &Set{env: env, session: session, shards: table}
+	return &Set{env: env, session: session, shards: table, stride: 1, aliveAt: math.MaxInt64}
 }
 
 // Get returns a peer, or nil if id is this node or shares no shard with it.
@@ -114,6 +125,9 @@ func (ps *Set) Hear(p *Peer, pulse *wire.Pulse) {
 	}
 	if pulse.Boot != boot {
 		p.owedPulse = 0
+	}
+	if pulse.Wakes && p.lulled {
+		ps.PulseBy(0)
 	}
 	for _, id := range pulse.Silent {
 		ps.hearSilent(p, id)
@@ -163,8 +177,8 @@ func (ps *Set) Proves(id wire.Peer, shard uint32) bool {
 // ReviewDue reports whether some peer may have begun to fail since the last Review.
 func (ps *Set) ReviewDue() bool { return ps.env.Now() >= ps.reviewAt }
 
-// Due returns when the next review or pulse is.
-func (ps *Set) Due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }
+// Due returns when the next review, pulse or sign of life is.
+func (ps *Set) Due() time.Duration { return min(ps.pulseAt, ps.reviewAt, ps.aliveAt) }
 
 // Review logs those that have begun to fail, and sets the time of the next review.
 func (ps *Set) Review() {
@@ -179,6 +193,7 @@ func (ps *Set) Review() {
 		// A repair that waits for a dead peer would keep its shard from having a quorum.
 		if silent := ps.Silent(p); p.gone.Swap(silent) != silent && silent {
 			ps.env.Abandon(p.ID)
+			ps.rouseOthers(p)
 			ps.pulseAt = min(ps.pulseAt, now+machine.TickInterval) // The others may be waiting to hear of it.
 		}
 		if p.suspected = failing; !failing {
@@ -190,11 +205,16 @@ func (ps *Set) Review() {
 // Ticked takes the time between two ticks, and reports whether the process was paused.
 // It then blames itself for that time, and not its peers.
 func (ps *Set) Ticked(gap time.Duration) (paused bool) {
-	if gap <= PauseThreshold {
+	planned := time.Duration(ps.stride-1) * PulseInterval
+	if ps.watcher != 0 {
+		planned = min(planned, wire.AliveInterval-PulseInterval)
+	}
+	if gap-planned <= PauseThreshold {
 		ps.absence.Run(gap)
 		return false
 	}
 	ps.absence.Pause(gap)
+	ps.Wake()
 	for _, p := range ps.ordered {
 		p.Excuse(gap, ps.env.Now())
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/liveness"
 	"github.com/shardroot/shardroot/internal/node/nodetest"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
@@ -64,7 +65,7 @@ func TestPulsesAreSparseUnlessAFailoverRestsOnThem(t *testing.T) {
 		for range beats {
 			n.Peers.BeginPulse(0)
 			n.Peers.DraftPulses(wire.Pulse{}, func(*shards.Shard) bool { return test.declines })
-			if n.Peers.SpacePulses(); n.Peers.Get(2).Draft != nil {
+			if n.Peers.SpacePulses(peers.Repose{}); n.Peers.Get(2).Draft != nil {
 				sent++
 			}
 			n.Peers.Get(2).Draft, n.Peers.Get(3).Draft = nil, nil

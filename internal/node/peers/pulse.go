@@ -47,7 +47,8 @@ func (ps *Set) BeginPulse(writes uint64) {
 	ps.writes += writes - ps.writes/BusyPulses
 	ps.busy = ps.writes >= BusyPulses*writesPerPulse*uint64(len(ps.ordered))
 	ps.pulseAt = ps.env.Now() + PulseInterval - min(machine.SinceBeat(ps.env.Wall()), MaxPulseShift)
-	ps.pulses++
+	passed := uint64((ps.env.Now() - ps.pulsedAt + PulseInterval - machine.TickInterval) / PulseInterval)
+	ps.pulses, ps.pulsedAt, ps.stride = ps.pulses+min(max(passed, 1), ps.stride), ps.env.Now(), 1
 }
 
 // DraftPulses gives each peer a Draft. That has what own says of the node's health, what this package
@@ -59,23 +60,30 @@ func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
 			own.Silent = append(own.Silent, p.ID)
 		}
 	}
+	now, amiss := ps.env.Now(), ps.amiss(&own)
 	for _, p := range ps.ordered {
 		assert.That(p.Draft == nil, "each pulse leaves before the next is drafted")
 		own.Deaf = ps.Silent(p)
-		p.led, p.Draft = ps.env.Now() < p.reliesUntil, new(own)
+		p.led, p.Draft = now < p.reliesUntil, new(own)
+		p.needed = amiss || p.led || now < p.doubtedUntil
 	}
+	ps.anyAwake = false
 	for _, s := range ps.shards.All() {
 		if !s.Listed() {
 			continue
 		}
 		unready, leads := !s.Ready() || s.Abdicated() || declines(s), s.State().Primary == ps.session.Self() || s.Mirrored()
 		unchecked := s.Unchecked()
-		if !unready && !unchecked && (ps.busy || !leads) {
+		if !unready && !unchecked && ps.busy {
+			continue
+		}
+		awake := ps.awake(s) || (unready || unchecked) && s.Follows()
+		if ps.anyAwake = ps.anyAwake || awake; !awake && !leads && !unready && !unchecked {
 			continue
 		}
 		for _, id := range s.State().Followers() {
 			if p := ps.byID[id]; p != nil {
-				if p.led = p.led || leads; unready {
+				if p.led, p.needed = p.led || leads, p.needed || awake; unready {
 					p.Draft.Unready = append(p.Draft.Unready, s.Shard())
 				}
 				if unchecked {
@@ -87,10 +95,17 @@ func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
 }
 
 // SpacePulses completes the drafts, and drops those that need not go.
-func (ps *Set) SpacePulses() {
+func (ps *Set) SpacePulses(host Repose) {
 	for _, p := range ps.ordered {
+		if p.Draft.Wakes = p.needed; p.needed {
+			p.Rouse(ps.env.Now())
+			if !p.suspected {
+				ps.reviewAt = min(ps.reviewAt, p.Deadline())
+			}
+		}
 		p.spacePulse(ps.busy)
 	}
+	ps.rest(host)
 }
 
 // spacePulse says in the pulse for p when the next will come, or drops it if p
@@ -98,7 +113,10 @@ func (ps *Set) SpacePulses() {
 func (p *Peer) spacePulse(busy bool) {
 	pulse, every := p.Draft, uint64(liveness.SparsePulses)
 	switch {
-	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready)+len(pulse.Unchecked)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
+	case !p.needed && !p.Pulse.Wakes && p.Pulse.Boot != 0 && len(pulse.SplitRoom) == 0:
+		every = liveness.SleepPulses
+	case p.needed && p.Asleep() || busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason ||
+		len(pulse.Unready)+len(pulse.Unchecked)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
 		p.Pulse.Boot == 0 || p.Pulse.Deaf:
 		every = 1
 	case p.led:
@@ -106,9 +124,13 @@ func (p *Peer) spacePulse(busy bool) {
 	}
 	// Pulses for different peers fall together, so that fewer ticks have any to send.
 	next := pulse.Count - pulse.Count%every + every
+	if every == liveness.SleepPulses && next-pulse.Count <= liveness.SparsePulses {
+		next += every
+	}
 	if pulse.Count < p.owedPulse && p.owedPulse <= next {
 		p.Draft = nil
 		return
 	}
 	p.owedPulse, pulse.Next = next, time.Duration(next-pulse.Count)*PulseInterval
+	p.lulled = every == liveness.SleepPulses
 }

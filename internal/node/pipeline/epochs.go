@@ -10,7 +10,7 @@ import (
 // without sealers (R10), unless it is dormant: none of its shards has changed or been read for a while.
 
 const (
-	// A node is dormant after dormantBeats, and then logs one beat in dormantStride.
+	// A node is dormant after dormantBeats, and then logs one beat in dormantStride. A keeper syncs each root anyway.
 	dormantBeats, dormantStride = 16, 32
 	// A start recalls the newest notices, up to so many and of so many bytes.
 	recalledNotices, recalledBytes = 2 * dormantStride, 1 << 20
@@ -33,7 +33,7 @@ func (l *Log) Noticed(m *wire.Notice) {
 	if e.last == nil || len(l.cuts) > 0 || !m.Repeats(e.last) {
 		e.neededAt = now
 	}
-	if e.last = m; !l.Dormant() || now-e.loggedAt >= dormantStride*interval-interval/2 {
+	if e.last = m; !l.Dormant() || l.session.Keeps() || now-e.loggedAt >= dormantStride*interval-interval/2 {
 		l.AddEpoch()
 	}
 }

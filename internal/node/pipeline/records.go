@@ -86,6 +86,7 @@ func (l *Log) AddEpoch() {
 			l.add(statementRecord, body)
 		}
 		l.addCuts()
+		l.session.Logged()
 		l.epochs.logged, l.epochs.loggedAt = l.session.Epoch(), l.env.Now()
 	}
 	l.cuts = nil

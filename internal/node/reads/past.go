@@ -143,19 +143,18 @@ func (s *Service) AwaitPast(ctx context.Context, rest time.Duration) bool {
 	if !wait.For(ctx, rest) || p.unfinished {
 		return ctx.Err() == nil
 	}
-	var credited <-chan time.Time
+	from, credited := s.cfg.Now(), ctx
 	if p.asks {
-		credited = time.After(-p.credit)
+		var cancel func()
+		credited, cancel = context.WithTimeout(ctx, -p.credit)
+		defer cancel()
 	}
-	from := s.cfg.Now()
 	select {
-	case <-ctx.Done():
-		return false
 	case <-p.due:
-	case <-credited:
+	case <-credited.Done():
 	}
 	p.credit += s.cfg.Now().Sub(from)
-	return true
+	return ctx.Err() == nil
 }
 
 // KeepPast writes the newest epochs to disk, deletes what is no longer needed, and fetches

@@ -12,11 +12,19 @@ import (
 // Home returns the sealer that the node reports to.
 func (s *Session) Home() wire.Peer { return s.link.Home() }
 
+// Settled reports whether notices come in time, and from the sealer at which the others expect this node.
+func (s *Session) Settled() bool { return s.informed && !s.Late() && s.link.AtHome() }
+
 // Report returns what is being gathered for the sealers. Each part of the node adds its own fields.
 func (s *Session) Report() *wire.Report { return &s.report }
 
 // Due returns when Tick or Send will have something to do.
-func (s *Session) Due() time.Duration { return s.link.Due(&s.report) }
+func (s *Session) Due() time.Duration {
+	if s.late {
+		return s.link.Due(&s.report)
+	}
+	return min(s.link.Due(&s.report), s.lateAt())
+}
 
 // Tick leaves a home that has been silent for too long.
 func (s *Session) Tick() (moved bool) { return s.link.Tick(s.env.Now()) }

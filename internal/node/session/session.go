@@ -71,7 +71,9 @@ func (s *Session) Informed() bool { return s.informed }
 func (s *Session) SinceNotice() time.Duration { return s.env.Now() - s.noticeAt }
 
 // Late reports whether the next notice should have come.
-func (s *Session) Late() bool { return s.SinceNotice() > s.Interval()+s.Interval()/8 }
+func (s *Session) Late() bool { return s.env.Now() >= s.lateAt() }
+
+func (s *Session) lateAt() time.Duration { return s.noticeAt + s.Interval() + s.Interval()/8 }
 
 // TurnedLate reports that once for each notice.
 func (s *Session) TurnedLate() bool {
@@ -116,6 +118,16 @@ func (s *Session) Statement() []byte {
 	return nil
 }
 
+// Keeps reports whether the node is a keeper, or has been.
+func (s *Session) Keeps() bool { return s.keeper.Keeps() }
+
+// Logged tells that the newest epoch is on its way to the WAL.
+func (s *Session) Logged() {
+	if s.keeper != nil {
+		s.keeper.Logged(s.epoch)
+	}
+}
+
 // ReplayRoot takes a root from the WAL.
 func (s *Session) ReplayRoot(epoch uint64, signed []byte) {
 	if epoch >= s.root.Epoch {
@@ -155,7 +167,7 @@ func (s *Session) Notice(from wire.Peer, m *wire.Notice) (taken bool) {
 	if m.Boot != s.boot || m.Epoch < s.root.Epoch || s.informed && m.Epoch <= s.epoch {
 		return false
 	}
-	s.informed, s.noticeAt, s.interim = true, s.env.Now(), m.Interim
+	s.informed, s.late, s.noticeAt, s.interim = true, false, s.env.Now(), m.Interim
 	s.judgedLag.Store(m.JudgedLag)
 	s.epoch, s.beat, s.interims, s.windowStart = m.Epoch, m.Beat, m.Interims, m.WindowStart(&s.settings)
 	s.link.Notice(from, m, s.noticeAt)

@@ -21,6 +21,8 @@ type Shard struct {
 	Prover *commitment.Prover
 	// Quorum says that another member can attest. Package peers sets it.
 	Quorum bool
+	// Asleep says that nothing had lately happened to it at the last pulse. Package peers sets it.
+	Asleep bool
 	// Lack is why the shard takes no puts for want of room, if so. Package space sets it.
 	Lack wire.Reason
 	// Cold says that a backup's pages did not fit in memory at its last batch. Package pipeline sets it.

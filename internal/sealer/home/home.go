@@ -31,6 +31,7 @@ type nodeSession struct {
 	revocations, revokedSent uint64
 	// uptimeLead is at most how far its uptime is ahead of this sealer's.
 	uptimeLead time.Duration
+	doubtAt    time.Duration // when its own word may next have it doubted
 }
 
 // Config is what a Home works with.
@@ -61,11 +62,15 @@ type Home struct {
 	standbys    map[wire.Peer]wire.Peer // the home of each node that would come here next
 	due         []*nodeSession
 	notifying   bool
+	watch       watch
 }
 
 // New returns a Home without nodes.
 func New(env machine.Env, config Config) *Home {
-	return &Home{env: env, config: config, sessions: map[wire.Peer]*nodeSession{}, standbys: map[wire.Peer]wire.Peer{}}
+	return &Home{
+		env: env, config: config, sessions: map[wire.Peer]*nodeSession{}, standbys: map[wire.Peer]wire.Peer{},
+		watch: watch{heardAt: map[wire.Peer]time.Duration{}},
+	}
 }
 
 // Follow names the state that the log's entries are applied to.
@@ -92,6 +97,8 @@ func (h *Home) Hear(from wire.Peer, m wire.Message) (_ wire.Relayed, relay bool)
 			return wire.Relayed{Node: from, Report: h.takeReport(h.session(from), m)}, true
 		}
 		h.tellBoot(node)
+	case *wire.Doubt:
+		h.hearDoubt(from)
 	case *wire.Standby:
 		h.standbys[from] = m.Home
 	}
@@ -138,6 +145,7 @@ func (h *Home) dropSilentGuests() {
 	h.sessionList = slices.DeleteFunc(h.sessionList, func(g *nodeSession) bool {
 		if g.heard < oldest {
 			delete(h.sessions, g.node)
+			h.watch.doubts = append(h.watch.doubts, g.node)
 		}
 		return g.heard < oldest
 	})

@@ -230,12 +230,17 @@ func (f *Files) Paths() (paths []string) {
 	return paths
 }
 
-// Bytes returns the size of everything durable.
-func (f *Files) Bytes() (total int) {
-	for _, n := range f.durableFiles() {
-		total += len(n.durable)
+// Bytes returns the size of all that has been synced and not deleted.
+func (f *Files) Bytes() int {
+	return f.root.bytes()
+}
+
+// bytes leaves out deleted files at once, as a real disk does, though a power cut might bring them back.
+func (n *inode) bytes() (total int) {
+	for _, child := range n.names {
+		total += child.bytes()
 	}
-	return total
+	return total + len(n.durable)
 }
 
 // FlipBit flips a random bit of one of the Paths, even under a running process.

@@ -29,7 +29,7 @@ func TestACalmNodePulsesOftenOnlyToThoseThatItLeads(t *testing.T) {
 		c.Run(c.interval)
 	}
 	for _, p := range c.nodes {
-		least, most := 7, 8
+		least, most := 0, 2 // Their shards are asleep.
 		if slices.Contains(c.shard().Members, p.ID) {
 			least, most = 22, 24
 		}

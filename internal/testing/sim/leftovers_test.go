@@ -223,8 +223,9 @@ func TestAnEarlyReleaseThatGivesRoomSparesTheHold(t *testing.T) {
 			c.moveOffNodeThree()
 			c.seals(4 * l.window)
 
-			disk, usedBytes := &c.nodes[2].Disk, c.nodes[2].Disk.Files.Bytes()
+			disk := &c.nodes[2].Disk
 			leave := func(spareBytes int) {
+				usedBytes := disk.Files.Bytes() // A shortage brings on compactions, which free some room by themselves.
 				disk.FreeBytes = func() uint64 { return uint64(spareBytes + usedBytes - disk.Files.Bytes()) }
 			}
 			leave(48 << 20)
