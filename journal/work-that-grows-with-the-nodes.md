@@ -88,4 +88,3 @@ These grow with the nodes or the clients, and not with the square. They need bud
 - A Go client whose reads keep failing fetches the whole map from a seed every 3 s. The TypeScript publisher always fetches it whole, in JSON.
 - Each node keeps the whole map, in memory and on disk. A sealer goes through the whole map for each version from which it is asked for changes, one at a time.
 - A node that returns asks a sealer for each epoch that it has missed.
-- The budget of failovers does not count a new generation for the same primary.

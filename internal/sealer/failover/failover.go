@@ -46,6 +46,9 @@ func (a *Arbiter) Follow(state *ledger.State) { a.state = state }
 // that report has shown to keep missing their offers.
 func (a *Arbiter) Hear(from *ledger.Node, complaints []wire.Complaint, missed []uint32, now time.Duration) (w Work) {
 	a.rule.Hear(from.ID, from.Boot)
+	if len(complaints)+len(missed) > 0 {
+		a.review(now)
+	}
 	for _, c := range complaints {
 		a.hearComplaint(&w, from, c, now)
 	}
@@ -53,6 +56,24 @@ func (a *Arbiter) Hear(from *ledger.Node, complaints []wire.Complaint, missed []
 		a.hearMissed(&w, a.state.Shard(shard), now)
 	}
 	return w
+}
+
+// review shows the rule which of its generations have sealed a cut.
+func (a *Arbiter) review(now time.Duration) {
+	shards := func() (count int) {
+		for _, shard := range a.state.Shards {
+			if shard != nil {
+				count++
+			}
+		}
+		return count
+	}
+	a.rule.Review(shards, func(number uint32) uint64 {
+		if shard := a.state.Shard(number); shard != nil {
+			return shard.Cut.Seq
+		}
+		return 0
+	}, now)
 }
 
 // Granting reports whether a grant that ends the shard's generation may be in the log.

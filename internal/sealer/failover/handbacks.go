@@ -37,6 +37,7 @@ type Attester func(cut *ledger.Cut, node wire.Peer) (ledger.NodeBoot, bool)
 // HandBacks returns up to most changes of primary to go with a seal. It takes a cut out of the seal if that keeps
 // a primary which must go ahead of the member that is to replace it.
 func (a *Arbiter) HandBacks(seal *ledger.Seal, attester Attester, most int, now time.Duration) (handbacks []ledger.Change) {
+	a.review(now)
 	for _, shard := range a.state.Shards {
 		switch {
 		case shard == nil || len(handbacks) >= most:

@@ -1,7 +1,6 @@
 package rule
 
 import (
-	"maps"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -19,6 +18,8 @@ type budget struct {
 	span   time.Duration
 	boots  map[wire.Peer]wire.Boot // of each node that has reported
 	losers map[wire.Peer]loser
+	order  []loss // oldest first, with those of nodes that have restarted since
+	living int
 }
 
 // A loser counts only once it is heard again in the same boot. So any number of machines
@@ -28,8 +29,13 @@ type loser struct {
 	lives bool
 }
 
+type loss struct {
+	node wire.Peer
+	at   time.Duration
+}
+
 func newBudget(span time.Duration) budget {
-	return budget{span, map[wire.Peer]wire.Boot{}, map[wire.Peer]loser{}}
+	return budget{span: span, boots: map[wire.Peer]wire.Boot{}, losers: map[wire.Peer]loser{}}
 }
 
 // Hear notes a report of a node's current boot.
@@ -37,10 +43,18 @@ func (r *Rule) Hear(node wire.Peer, boot wire.Boot) {
 	b := &r.budget
 	if l, lost := b.losers[node]; b.boots[node] != boot {
 		b.boots[node] = boot
-		delete(b.losers, node)
-	} else if lost {
+		b.forget(node)
+	} else if lost && !l.lives {
 		b.losers[node] = loser{l.at, true}
+		b.living++
 	}
+}
+
+func (b *budget) forget(node wire.Peer) {
+	if b.losers[node].lives {
+		b.living--
+	}
+	delete(b.losers, node)
 }
 
 // size returns how many nodes may lose shards within the span.
@@ -48,25 +62,22 @@ func (b *budget) size() int { return max(minBudget, len(b.boots)/budgetPart) }
 
 // left returns how many more nodes may lose shards, not counting what one has spent.
 func (b *budget) left(except wire.Peer, now time.Duration) int {
-	maps.DeleteFunc(b.losers, func(_ wire.Peer, l loser) bool { return now-l.at >= b.span })
-	left := b.size()
-	for node, l := range b.losers {
-		if l.lives && node != except {
-			left--
+	for ; len(b.order) > 0 && now >= b.order[0].at+b.span; b.order = b.order[1:] {
+		if first := b.order[0]; b.losers[first.node].at == first.at {
+			b.forget(first.node)
 		}
 	}
-	return left
+	if b.losers[except].lives {
+		return b.size() - b.living + 1
+	}
+	return b.size() - b.living
 }
 
-// spend reports whether node may lose a shard, and if so counts it.
-func (b *budget) spend(node wire.Peer, now time.Duration) bool {
-	if b.left(node, now) <= 0 {
-		return false
-	}
+// spend counts a node that loses a shard.
+func (b *budget) spend(node wire.Peer, now time.Duration) {
 	if _, counted := b.losers[node]; !counted {
-		b.losers[node] = loser{at: now}
+		b.losers[node], b.order = loser{at: now}, append(b.order, loss{node, now})
 	}
-	return true
 }
 
 func (b *budget) spentOn(node wire.Peer, now time.Duration) bool {

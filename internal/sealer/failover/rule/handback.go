@@ -29,7 +29,7 @@ type returns struct {
 // AllowHandBack reports whether h may be made now, and if so takes it as made.
 func (r *Rule) AllowHandBack(h HandBack, now time.Duration) bool {
 	last := r.recall(h.Shard)
-	if !last.rested(now) || r.budget.left(0, now) < 0 {
+	if !last.rested(now) || r.budget.left(0, now) < 0 || r.trials.crowded() {
 		return false
 	}
 	if last.movedFrom != h.To || now-last.movedAt > r.memory() {

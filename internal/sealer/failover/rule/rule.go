@@ -3,7 +3,7 @@
 //
 // A primary that is gone is replaced at once. Any other is replaced only by a healthier member, within a
 // budget for the whole registry, and after a pause that grows with each such change of its shard. A change
-// costs work, so without these bounds overload would feed itself. See docs/failover.md.
+// costs work, so without these bounds overload would feed itself. One more bound covers generations of every kind. See docs/failover.md.
 package rule
 
 import (
@@ -46,6 +46,7 @@ type Rule struct {
 	batchLife time.Duration
 	budget    budget
 	shards    map[uint32]record
+	trials    trials
 	returns   returns
 	rota      rota
 }
@@ -67,23 +68,40 @@ const maxPauseLives = 16
 
 // New returns a Rule for a registry in which a batch has batchLife to be sealed (R17).
 func New(batchLife time.Duration) *Rule {
-	return &Rule{batchLife: batchLife, budget: newBudget(budgetLives * batchLife), shards: map[uint32]record{}}
+	return &Rule{
+		batchLife: batchLife, budget: newBudget(budgetLives * batchLife), shards: map[uint32]record{},
+		trials: trials{places: minTrials, shards: map[uint32]*standing{}},
+	}
 }
 
 // Decide returns who is to lead the shard's next generation, or zero if it is to have none yet.
 // It takes the change as made. It may be asked again while the change is on its way.
 func (r *Rule) Decide(c *Case, now time.Duration) wire.Peer {
+	next := r.decide(c, now)
+	if next != 0 {
+		r.begin(c, now)
+	}
+	return next
+}
+
+func (r *Rule) decide(c *Case, now time.Duration) wire.Peer {
 	_, able := c.primary()
 	// No budget or pause keeps a shard from its writes for longer than this.
 	if c.Gone || !able && c.Unsealed >= r.batchLife {
+		if len(c.Able) == 0 || !r.trials.admits(c, now) {
+			return 0
+		}
 		return r.best(c, c.Able, now)
 	}
 	last, next := r.recall(c.Shard), c.Generation+1
 	healthier := slices.DeleteFunc(slices.Clone(c.Able), func(m Member) bool { return !r.healthier(c, m, now) })
 	rested := c.Unheard || last.moved == next || last.rested(now)
+	moves := len(healthier) > 0 && rested && (!c.Excused || last.moved == next || r.hasTurn(c.Shard, now)) && r.budget.left(c.Primary, now) > 0
 	switch {
-	case len(healthier) > 0 && rested && (!c.Excused || last.moved == next || r.hasTurn(c.Shard, now)) && r.budget.spend(c.Primary, now):
-		if c.Excused && last.moved != next {
+	case !moves && (!able || c.Excused) || !r.trials.admits(c, now):
+		return 0
+	case moves:
+		if r.budget.spend(c.Primary, now); c.Excused && last.moved != next {
 			r.endTurn(now)
 		}
 		if now-last.movedAt > r.memory() {
@@ -96,8 +114,6 @@ func (r *Rule) Decide(c *Case, now time.Duration) wire.Peer {
 			}
 		}
 		return r.best(c, healthier, now)
-	case !able || c.Excused:
-		return 0
 	case last.renewed != next:
 		last.renewed, last.renewedSeq, last.renewedAt = next, c.CutSeq, now
 		r.shards[c.Shard] = last
