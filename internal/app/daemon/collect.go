@@ -9,6 +9,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/sys/spare"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -26,14 +27,16 @@ const garbagePercent, maxGCPercent = 2*earlyPercent + 20, 200
 const soonestCollection, latestCollection = 150 * time.Millisecond, 750 * time.Millisecond
 
 // A heap is the collector's state, in bytes.
-type heap struct{ allocated, used, live, goal uint64 }
+type heap struct{ allocated, used, live, goal, held uint64 }
 
 func readHeap() heap {
 	s := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(s)
-	return heap{s[0].Value.Uint64(), s[1].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64()}
+	used := s[1].Value.Uint64()
+	return heap{s[0].Value.Uint64(), used, s[2].Value.Uint64(), s[3].Value.Uint64(), used + s[4].Value.Uint64() + s[5].Value.Uint64()}
 }
 
 // collectsSoon reports whether a collection is worth bringing forward, given the heap an epoch ago.
@@ -50,20 +53,59 @@ func (h heap) percent(before heap, inertBytes uint64) int {
 	return int(min(max((wanted+step-1)/step*step, step), maxGCPercent))
 }
 
+// A node is at rest if its heap is under restingBytes, and has had under restingGarbageBytes in each of restingEpochs. It then gives its
+// scratch memory and its free pages back, and does so again once it holds regrownBytes more. Its garbage gets restingPercent.
+const (
+	restingBytes, restingGarbageBytes, regrownBytes = 64 << 20, 128 << 10, 2 << 20
+	restingEpochs, restingPercent                   = 4, 25
+)
+
+// A repose notices that a node is at rest.
+type repose struct {
+	quiet     int    // epochs
+	heldBytes uint64 // after it last gave memory back
+}
+
+// review follows an epoch, and reports whether the node is at rest, and whether it has memory to give back.
+func (r *repose) review(now, before heap) (rests, gives bool) {
+	if garbage := now.allocated - before.allocated; now.live < restingBytes && garbage < restingGarbageBytes {
+		r.quiet++
+	} else if now.live >= restingBytes || garbage > now.live/4 || r.quiet <= restingEpochs {
+		r.quiet = 0
+	} else {
+		r.quiet = restingEpochs // One chore does not end a rest.
+	}
+	return r.quiet >= restingEpochs, r.quiet > restingEpochs && now.held > r.heldBytes+regrownBytes
+}
+
 // collectAfterSeals runs until ctx ends.
 func collectAfterSeals(ctx context.Context, sealed <-chan struct{}, inertBytes func() int64) {
+	var repose repose
 	for last, percent := readHeap(), gcPercent; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-sealed:
 		}
-		if wanted := readHeap().percent(last, uint64(inertBytes())); wanted != percent && os.Getenv("GOGC") == "" {
+		now := readHeap()
+		wanted := now.percent(last, uint64(inertBytes()))
+		rests, gives := repose.review(now, last)
+		if rests {
+			wanted = restingPercent
+		}
+		if wanted != percent && os.Getenv("GOGC") == "" {
 			percent = wanted
 			debug.SetGCPercent(percent)
+			now = readHeap()
 		}
-		now := readHeap()
-		if now.collectsSoon(last) {
+		switch {
+		case gives:
+			wait.For(ctx, soonestCollection+rand.N(latestCollection-soonestCollection))
+			spare.Rest()
+			debug.FreeOSMemory()
+			now = readHeap()
+			repose.heldBytes = now.held
+		case !rests && now.collectsSoon(last):
 			if wait.For(ctx, soonestCollection+rand.N(latestCollection-soonestCollection)); readHeap().live == now.live {
 				runtime.GC()
 			}

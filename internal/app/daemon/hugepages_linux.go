@@ -55,6 +55,7 @@ func readyPages(pages []uintptr) {
 		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
 	}
 	for next := 0; next < len(pages)/2; time.Sleep(readyInterval) {
+		awaitLargeHeap()
 		metrics.Read(samples)
 		end := min(len(pages)/readyShare, maxReadyPages)
 		for _, s := range samples {
@@ -65,6 +66,13 @@ func readyPages(pages []uintptr) {
 				return
 			}
 		}
+	}
+}
+
+// awaitLargeHeap sleeps for as long as the heap is that of a small node, which is not worth waking for.
+func awaitLargeHeap() {
+	for collected := nextCollection(); readHeap().goal < restingBytes; collected = nextCollection() {
+		<-collected
 	}
 }
 
@@ -82,6 +90,7 @@ const holeInterval, holePages = 2 * time.Second, 16
 func freeHoles(pages []uintptr) {
 	released := []metrics.Sample{{Name: "/memory/classes/heap/released:bytes"}}
 	for before := uint64(0); ; time.Sleep(holeInterval) {
+		awaitLargeHeap()
 		if metrics.Read(released); released[0].Value.Uint64() != before {
 			before = released[0].Value.Uint64()
 			splitHoledPages(pages)

@@ -35,6 +35,23 @@ func Shed() {
 	})
 }
 
+// resters has the functions that Rest calls, by their keys.
+var resters sync.Map
+
+// AtRest has the next Rest call release, unless it is given another function with the same key first.
+func AtRest(key any, release func()) { resters.Store(key, release) }
+
+// Rest is Shed for a process that has nothing to do. It also frees the scratch memory that only a busy one could not spare.
+func Rest() {
+	Shed()
+	resters.Range(func(key, _ any) bool {
+		if release, ok := resters.LoadAndDelete(key); ok {
+			release.(func())()
+		}
+		return true
+	})
+}
+
 func (l *List[T]) shed() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

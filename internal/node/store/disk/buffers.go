@@ -3,6 +3,9 @@ package disk
 import (
 	"slices"
 	"sync"
+	"weak"
+
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // buffers lends out pieces of one stretch of huge pages. In small pages a read of 10 KB
@@ -30,6 +33,7 @@ func (b *buffers) take(length int) ([]byte, piece) {
 		b.memory = alignedTo(b.sizeBytes/hugePageBytes*hugePageBytes-hugePageBytes, hugePageBytes)
 		b.free = []piece{{0, len(b.memory)}}
 		adviseHugePages(b.memory)
+		b.releaseAtRest()
 	}
 	length = roundUp(length, blockBytes)
 	i := slices.IndexFunc(b.free, func(p piece) bool { return p.to-p.from >= length })
@@ -41,6 +45,22 @@ func (b *buffers) take(length int) ([]byte, piece) {
 		b.free = slices.Delete(b.free, i, i+1)
 	}
 	return b.memory[p.from:p.to:p.to], p
+}
+
+// releaseAtRest has the memory let go once the process rests. That does not keep b alive.
+func (b *buffers) releaseAtRest() {
+	self := weak.Make(b)
+	spare.AtRest(self, func() {
+		if b := self.Value(); b != nil {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			if len(b.free) == 1 && b.free[0] == (piece{0, len(b.memory)}) {
+				b.memory, b.free = nil, nil
+			} else {
+				b.releaseAtRest()
+			}
+		}
+	})
 }
 
 // give takes a piece back.
