@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 func init() {
@@ -127,7 +128,22 @@ func (r *RepairValues) Walk(c *codec.C) { codec.Each(c, &r.Values, (*codec.C).By
 
 // RepairWhole holds the keys and values of the first few pages of a chunk. It
 // stays encoded, so that a node can pass it on at the cost of one copy.
-type RepairWhole struct{ Data []byte }
+type RepairWhole struct {
+	Data []byte
+	Loan
+}
+
+// A Loan is the memory that a large reply lies in, if that came from spare.Take. It is not sent.
+type Loan struct{ room []byte }
+
+// Borrow notes that memory.
+func (l *Loan) Borrow(room []byte) { l.room = room }
+
+// Release gives it back. The reply must not be used afterwards.
+func (l *Loan) Release() {
+	spare.Give(l.room)
+	l.room = nil
+}
 
 // Walk implements codec.Walker.
 func (r *RepairWhole) Walk(c *codec.C) { c.Bytes(&r.Data) }

@@ -30,6 +30,12 @@ const (
 
 var errBusy = &wire.Failure{Code: wire.Unavailable, Detail: "too many requests are waiting on this connection"}
 
+// A loan is a reply with a wire.Loan. Whoever uses it last releases it.
+type loan interface {
+	Borrow(room []byte)
+	Release()
+}
+
 // A caller is the dialling end of a call connection.
 type caller struct {
 	conn  *conn
@@ -155,6 +161,9 @@ func (t *Transport) runCaller(c *caller, addr string, breaker *retry.Breaker) {
 			if err != nil {
 				return err
 			}
+			if lent, ok := reply.(loan); ok {
+				lent.Borrow(payload)
+			}
 			if replies := c.take(binary.BigEndian.Uint64(id)); replies != nil {
 				replies <- reply
 			}
@@ -182,6 +191,9 @@ func (t *Transport) serveCalls(c *conn, socket *tls.Conn) {
 				t.encoding <- struct{}{}
 				reply := t.encode(id, answer)
 				<-t.encoding
+				if lent, ok := answer.(loan); ok {
+					lent.Release()
+				}
 				<-slots
 				if !c.send(reply, true) {
 					c.send(t.encode(id, errBusy), true)

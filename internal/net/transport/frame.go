@@ -57,7 +57,7 @@ type frameReader struct {
 }
 
 func (f *frameReader) room(n int) []byte {
-	if f.recycled {
+	if f.recycled || n > pieceBytes {
 		return spare.Take(n)
 	}
 	return make([]byte, 0, n)

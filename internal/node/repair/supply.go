@@ -70,7 +70,7 @@ func (r *Relay) Fetch(request wire.RepairRequest) Pending {
 			r.forget(func(k *relayed) bool { return k == kept })
 			return nil, wire.Failf(wire.Unavailable, "relaying from %v: %v", name.from, err)
 		}
-		return reply, nil
+		return &wire.RepairWhole{Data: reply.Data}, nil // Nobody may release what is shared.
 	}
 }
 

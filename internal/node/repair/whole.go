@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file copies whole pages, values included, to a replica that has nothing
@@ -41,12 +42,14 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 	if first >= v.SlotsUsed() {
 		return nil, invalid("no such page")
 	}
-	w := pageWriter{data: make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4))}
+	w := pageWriter{data: spare.Take(int(min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*2)))}
 	err := s.Dump(v, first, min(first+chunkPages, v.SlotsUsed()), func(key, value []byte) { w.add(store.Change{Key: key, Value: value}) }, w.endPage)
 	if err != nil {
 		return nil, err
 	}
-	return &wire.RepairWhole{Data: w.pages()}, nil
+	reply := &wire.RepairWhole{Data: w.pages()}
+	reply.Borrow(reply.Data)
+	return reply, nil
 }
 
 func (r *run) chunkRequest(chunk uint32) wire.RepairRequest {
@@ -107,6 +110,7 @@ func (r *run) storeWhole(pages []uint32, reply Pending) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	defer m.Release()
 	got, err := r.replies.read(m.Data)
 	if err != nil {
 		return 0, err

@@ -53,7 +53,7 @@ func (g *Gatherer) EachRow(from, to, pages int, want func(i int) (sizeBytes int6
 		}
 		err := g.EachValue(items, func(i int, value []byte) bool {
 			if reach(i) {
-				record(items[i].Row, value)
+				items[i].EachRecord(value, record)
 			}
 			return more
 		})

@@ -79,16 +79,12 @@ func (b *ShardCache) EndCheck(v *Version, records, headBytes int64) {
 	}
 }
 
-// KeepChecked follows a MatchesAfresh that has accepted e. It caches the page if the shard's rank
-// earns it the room, and otherwise only what spares the next reader its tree. Later batches may have been applied meanwhile.
+// KeepChecked follows a MatchesAfresh that has accepted e, and keeps only what spares the next reader its tree. On a virtual machine
+// the first touch of the memory for a page can cost more than its check, so that is left to reads. Later batches may have been applied meanwhile.
 func (b *ShardCache) KeepChecked(h *gather.Hasher, v *Version, i int, e entries) {
 	slot := v.Dir().Slot(i)
 	digest := v.Values().Get(slot)
-	if b.sizes.Note(slot, len(e)); b.ranked() != stray && b.cache.hasRoomAt(b.ranked(), len(e)) {
-		h.GiveAllLeaves(e)
-		b.offer(slot, newCachedPage(digest, e, v.Seq()))
-		return
-	}
+	b.sizes.Note(slot, len(e))
 	var sum uint64
 	if len(e) > 0 {
 		sum = h.LeafSum()

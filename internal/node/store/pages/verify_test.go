@@ -14,7 +14,11 @@ func TestAShardIsNotReadAheadOfItsCheck(t *testing.T) {
 		t.Errorf("%d pages were read ahead", b.Len())
 	}
 	v, _, err := s.Load(5)
-	if check(t, err); b.Len() != v.SlotsUsed() {
-		t.Errorf("the check cached %d of %d pages", b.Len(), v.SlotsUsed())
+	if check(t, err); b.Len() > 0 {
+		t.Errorf("the check cached %d pages", b.Len())
+	}
+	s.Lead(func(shard uint32) bool { return shard == 5 })
+	if tidy(t, s); b.Len() != v.SlotsUsed() {
+		t.Errorf("afterwards it has %d of its %d pages", b.Len(), v.SlotsUsed())
 	}
 }

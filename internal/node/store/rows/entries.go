@@ -85,6 +85,16 @@ func (e Entries) Add(r Row) Entries { return withoutLeaf(append(e, r[:r.Size()].
 // AddChange appends the record that c gives its key, without a leaf.
 func (e Entries) AddChange(c *Change) Entries { return withoutLeaf(c.AppendRow(e)) }
 
+// AddUnhashed appends a record whose value hash and leaf are yet to be filled in.
+func (e Entries) AddUnhashed(key []byte, valueBytes int, seq uint64) Entries {
+	at := len(e)
+	e = slices.Grow(e, EntryBytes+len(key))[:at+EntryBytes+len(key)]
+	binary.LittleEndian.PutUint16(e[at:], uint16(len(key)))
+	binary.LittleEndian.PutUint64(e[at+2:], seq<<seqShift|uint64(valueBytes))
+	copy(e[at+KeyAt:], key)
+	return e
+}
+
 func withoutLeaf(e Entries) Entries {
 	e = slices.Grow(e, page.HashBytes)[:len(e)+page.HashBytes]
 	*(*page.Hash)(e[len(e)-page.HashBytes:]) = page.Hash{}

@@ -13,7 +13,7 @@ import (
 // That is most of what a start costs a large node (journal/quick-start.md).
 
 // CheckSome does that for up to so many pages of v, from the one that has a key, or with nil from the first. It returns the key
-// to go on from, in v or a later version, or nil at the end. It may run beside commits, and caches the pages that there is room for.
+// to go on from, in v or a later version, or nil at the end. It may run beside commits.
 func (s *Disk) CheckSome(v *Version, from []byte, pages int) (next []byte, err error) {
 	first := v.Dir().Find(from)
 	end := min(first+pages, v.Dir().Len())
@@ -45,7 +45,7 @@ func (r *Rebuild) noteHashed(h *history) {
 	}
 }
 
-// verify reads, checks and counts all the pages of v, and caches those that there is room for.
+// verify reads, checks and counts all the pages of v.
 func (s *Disk) verify(v *Version) (state.Totals, error) {
 	b := s.cache(v.Shard())
 	b.BeginCheck()

@@ -38,10 +38,12 @@ type Rebuild struct {
 	badValue bool
 	headSeq  uint64
 	// bare says that the disk had no record of the shard, so that none can be stale.
-	bare    bool
-	losses  uint64        // of the store, before it began
-	ingest  *rows.Ingest  // unless nil, it takes whole pages
-	changes []rows.Change // room to work in
+	bare   bool
+	losses uint64       // of the store, before it began
+	ingest *rows.Ingest // unless nil, it takes whole pages
+	// These are room to work in.
+	changes []rows.Change
+	values  []page.Message
 	needed  int
 	// garbageBytes is the size of the stored records that the next rows replace.
 	garbageBytes int64
@@ -199,60 +201,6 @@ func (r *Rebuild) replaces(stored []rows.Item, key []byte) {
 
 // leftOver reports whether no edit vouches for a row. It is from a commit or a repair that was cut short.
 func (r *Rebuild) leftOver(item rows.Item) bool { return item.Row.Seq() > r.headSeq }
-
-// PutPages checks and stores records[k] as the whole of page pages[k], where pages ascend. It hashes
-// everything once, and keeps the pages in memory for their readers. EndPages must follow the last call.
-func (r *Rebuild) PutPages(pages []uint32, records [][]Change) error {
-	s, v, h := r.disk, r.to, gather.NewHasher()
-	defer h.Release()
-	r.changes, h.Spare = r.changes[:0], h.Spare[:0]
-	// Each page is its range of r.changes and of h.spare.
-	type extent struct{ changes, entries int }
-	starts := make([]extent, 1, len(pages)+1)
-	for k, i := range pages {
-		ok := false
-		r.changes, ok = r.appendChanges(r.changes, int(i), records[k])
-		h.Spare = h.Spare.AddChanged(nil, r.changes[starts[k].changes:])
-		if !ok || !h.Matches(&s.params, v, int(i), h.Spare[starts[k].entries:]) || slices.ContainsFunc(records[k], func(c Change) bool { return c.Deleted }) {
-			return r.mismatch(i)
-		}
-		starts = append(starts, extent{len(r.changes), len(h.Spare)})
-	}
-	entriesOf := func(k int) entries { return h.Spare[starts[k].entries:starts[k+1].entries] }
-	if r.bare && r.ingest == nil && len(pages) > 0 {
-		_, sizeBytes := h.Spare.Totals()
-		r.ingest = s.historyOf(v.Shard()).set.Ingest(sizeBytes * int64(v.Dir().Len()/len(pages)))
-	}
-	var err error
-	if r.ingest != nil {
-		err = r.put(nil)
-		for k := 0; k < len(pages) && err == nil; k++ {
-			err = r.ingest.Add(v.Dir().Fence(int(pages[k])), v.Dir().Fence(int(pages[k])+1), entriesOf(k), func(j int) []byte { return records[k][j].Value })
-		}
-	} else {
-		var stale []rows.Change
-		if !r.bare {
-			// The disk may have records of these pages that they lack.
-			_, stale, err = r.compare(pages, func(k int) []page.Record { return entriesOf(k).Records(len(records[k])) })
-		}
-		if err == nil {
-			err = r.put(append(r.changes, stale...))
-		}
-	}
-	for k := 0; k < len(pages) && err == nil; k++ {
-		r.know(pages[k], entriesOf(k))
-	}
-	return err
-}
-
-// EndPages makes the pages of PutPages durable. After an error the Rebuild must be given up.
-func (r *Rebuild) EndPages() error {
-	ingest := r.ingest
-	if r.ingest = nil; ingest == nil {
-		return nil
-	}
-	return ingest.Close()
-}
 
 func (r *Rebuild) mismatch(i uint32) error {
 	return r.to.Errorf("the records offered for slot %d do not match its digest", r.to.Dir().Slot(int(i)))

@@ -22,7 +22,7 @@ func (s *Disk) Dump(v *Version, from, to int, record func(key, value []byte), en
 			record(c.Key, c.Value)
 		}
 	}, endPage)
-	return g.Explain(g.EachRecord(from, to, g.Rows, func(row rows.Row, value []byte) { change(Change{Key: row.Key(), Value: value}) }, endPage))
+	return g.Explain(g.EachRecord(from, to, g.Stretches, func(row rows.Row, value []byte) { change(Change{Key: row.Key(), Value: value}) }, endPage))
 }
 
 // Scrub checks what the disk holds of v, values included, from the page that
