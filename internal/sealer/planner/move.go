@@ -25,7 +25,8 @@ const (
 	calmShare = 0.25
 	maxShare  = 2
 	// A shard that changes fast gets fastShare, which lets a log's past keep up with its end.
-	// Last copies get as much, whatever else is being copied.
+	// So does one that lacks a member: a copy holds its room for some epochs longer than it takes, and the nodes
+	// themselves keep it from their writes. Last copies get as much, whatever else is being copied.
 	fastShare = 4
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
 	// has not caught up in learnerPatience. So is one that is stalled for learnerSilence
@@ -255,10 +256,7 @@ func (r *round) busy(h *host, s *shard) bool {
 		excess := max(1, r.host(p).forecast()/r.meanForecast-1)
 		share = max(share, min(calmShare*excess*excess, maxShare))
 	}
-	if !s.healthy {
-		share = max(share, 1)
-	}
-	if r.changesFast(s) {
+	if !s.healthy || r.changesFast(s) {
 		share = fastShare
 	}
 	return h.copying >= share

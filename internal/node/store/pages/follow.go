@@ -48,10 +48,11 @@ func (b *ShardCache) KeepWritten(deltas []*state.Delta) {
 	}
 }
 
-// KeepRepaired is given page i of v once a repair has stored it, and caches it if there is room.
+// KeepRepaired is given page i of v once a repair has stored it, and caches it if its shard is led or much read here.
+// Most copies are never read, and the first touch of their memory would cost a quarter of the copy.
 func (b *ShardCache) KeepRepaired(v *Version, i int, e entries) {
 	slot := v.Dir().Slot(i)
-	if b.sizes.Note(slot, len(e)); b.cache.hasRoom(len(e)) || b.ranked() == favoured && b.cache.hasRoomAt(favoured, len(e)) {
+	if b.sizes.Note(slot, len(e)); b.ranked() == favoured && b.cache.hasRoomAt(favoured, len(e)) {
 		b.put(slot, newCachedPage(v.Values().Get(slot), e, v.Seq()))
 	}
 }

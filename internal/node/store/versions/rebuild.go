@@ -44,6 +44,7 @@ type Rebuild struct {
 	// These are room to work in.
 	changes []rows.Change
 	values  []page.Message
+	totals  []state.Totals
 	needed  int
 	// garbageBytes is the size of the stored records that the next rows replace.
 	garbageBytes int64
@@ -140,6 +141,10 @@ func (r *Rebuild) Differing() (pages []uint32, err error) {
 func (r *Rebuild) know(i uint32, e entries) {
 	var t state.Totals
 	t.Add(e.Totals())
+	r.knowCounted(i, e, t)
+}
+
+func (r *Rebuild) knowCounted(i uint32, e entries, t state.Totals) {
 	r.known[i] = t
 	if r.past == nil {
 		r.disk.cache(r.to.Shard()).KeepRepaired(r.to, int(i), e)

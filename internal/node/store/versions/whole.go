@@ -34,7 +34,7 @@ func (r *Rebuild) PutPages(pages []uint32, records [][]Change) error {
 		}
 	}
 	for k := 0; k < len(pages) && err == nil; k++ {
-		r.know(pages[k], all[k])
+		r.knowCounted(pages[k], all[k], r.totals[k])
 	}
 	return err
 }
@@ -64,11 +64,14 @@ func (r *Rebuild) checkPages(h *gather.Hasher, pages []uint32, records [][]Chang
 	page.SumAll(values)
 	clear(values)
 	r.values, h.Spare = values, e
+	r.totals = r.totals[:0]
 	for k, i := range pages {
-		if _, ok := h.MatchesAfresh(&r.disk.params, r.to, int(i), all[k]); !ok {
+		t, ok := h.MatchesAfresh(&r.disk.params, r.to, int(i), all[k])
+		if !ok {
 			return nil, r.mismatch(i)
 		}
 		h.GiveAllLeaves(all[k])
+		r.totals = append(r.totals, t)
 	}
 	return all, nil
 }
