@@ -5,3 +5,51 @@ These questions need many machines, and were written before any started.
 1. With 3 billion records on 256 cores, when does each machine finish each phase of the preload, of an epoch and of a start? What do the machines do meanwhile, and why are the last ones last?
 2. At what rate does that registry give out, and what gives out first?
 3. How long does it take to come back from a power cut under load, now that no read searches all nodes?
+
+## The method
+
+There were 246 nodes of one core and five sealers of two, with 3 billion records in 8,192 shards, ten load machines and six for the hot shard. All were virtual, with AVX-512 IFMA.
+`scripts/machines.sh full` ran the steps, and `scripts/where.py` made the figures. Each is from one run.
+
+- **Stages of an epoch** come from the line that each node logs at the level `debug`. A machine has finished a stage when the last of the batches that the epoch sealed has passed it. The table has the median over the epochs.
+- **Shares of time** are the kernel's counters, every 5 s, over the whole phase, or for the preload and the start over the stretch that the row names. *Computing* is the node outside the kernel. *Sending* is its system calls, with the kernel's threads and the
+  tunnels that carry these machines' network; the counters do not part those from the kernel's work for the disk. *Disk* is idle time with a request at the disk. *Stolen* is what the host took.
+- **Limits** count cores, since the disks were at work for under a fifth of the time. A write with its reads needs 38 us, a preloaded record 9 us, and a node's start 15 CPU-seconds. Those are counts of curve additions, hashed blocks and system calls
+  times their measured prices, so they are estimates, and leave the tunnels out. With roots 2 s apart a write waits 1 s in the median, and 2 s at worst.
+
+## Before the schedule, the scheduler and the quick start
+
+This is `8a6c371e` with the timeline added.
+
+| Phase | Took | Limit | Half, 90% and the last of the machines | Computing, sending, disk, stolen, idle | Why the last were last |
+|---|--:|--:|---|---|---|
+| Making the opening key | 696 s | Not counted | One machine of 8 cores | | |
+| The first start | 90 s | 6 s, to send 77 GB of key at 1 Gbit/s a node | 85, 86, 90 s | | All waited for their slices from five sealers |
+| Preloading | 787 s | 110 s | 673, 775, 793 s | 31, 28, 2, 10, 30% in the first 590 s | They waited for one load machine, which finished 128 s after the others |
+| An epoch at 226,800 offered writes a second: the last batch is closed | | | 349, 274, 131 ms before the seal | 23, 25, 1, 8, 43% | |
+| It is durable | | | 344, 268, 118 ms before | | |
+| It is computed | | | 305, 219, 51 ms before | | |
+| The backups are ready | | | 172, 67 ms before, and 8 after | | 4% of the batches missed the seal. The worst tenth of the machines had a quarter of those, with 10% stolen against 6% |
+| The notice has come | | About 60 ms | **301, 445, 504 ms after** | | The sealers. The leader's machine had 30% stolen |
+| The epoch is readable | | | 337, 488, 715 ms after | | |
+| A write, typical and slowest 1% | 2.0 and 3.2 s | 1.05 and 2.05 s | | | 8.6% were late |
+| A read, the same | 4.6 and 54 ms | 2 ms, the round trip | | | 10% were late; 3% on the one load machine that had its cores |
+| CPU for each write | 357 us in the nodes, 574 on their machines | 38 us | | | |
+| The same load with a hot shard at 50,000 reads a second | Reads under way after 10 to 20 s | | Notice: 350, 519, 580 ms | 28, 31, 1, 10, 29% | 8% of writes and of reads were late after that, and 14% of hot reads |
+| 340,000 offered | 2.2 and 6.3 s; 23% late | | Notice: 375, 481, 541 ms | 38, 34, 2, 12, 15% | 23% of the batches missed, evenly over the machines |
+| 450,000 offered | 32% refused | | | 40, 34, 1, 13, 12% | The cores were full, and fewer writes were sealed than at 340,000 |
+| A power cut everywhere, under both loads: 95% of a node's replicas serve | **Limits not back in 290 s** | 15 s | 82 s, 229 s, and not in 280 s | 40, 41, 2, 15, 3% in the first 120 s | Repairs: 5,500 shards lacked a third copy after 70 s, and 350 after 250 |
+
+**No rate kept the limits.** The hosts had a part in that: 1.2% of bare TCP handshakes took over 25 ms, so the run says little about the limit on reads. One load machine lost 57% of its time and one for the hot shard 41%. The figures for requests leave those two out.
+
+**What it says to do.**
+
+- **At the brief's rate the machines mostly wait, so their coordination must change.** They are idle for 43% of the time, and yet 9% of the writes are late. All of an epoch's last batches are computed in the 350 ms before the seal, and one that misses waits two more seconds.
+- **The sealers take 0.3 to 0.5 s of every write.** We had 0.18 to 0.26 s from earlier runs. Each computes all top openings for 0.11 CPU-seconds before it sends a notice, and the leader checks reports for 0.24 an epoch. No smaller run shows that.
+- **Past that rate they are busy, so each must do less.** A write costs nine times its floor. Of a node's profile, batches are 17%, readers' openings 11%, the rest of reads 16%, the store 11%, peers 10% and the loop 9%.
+- **After a power cut, readers take the cores.** At 30 to 50 s after the start, reads had 44% of a node's CPU and checks 22%. At 120 s reads had 47%, a third of it to derive terms on replicas that had none, and checks and repairs had 5%.
+
+The recorded history of the power cut had 12,290 sealed writes, 494 transactions and 96,868 proofs, and no violation. `bench` had not finished judging that round when the machines were given back.
+
+**A fault of our measuring.** The starved load machine was still reading back its second round when its third began to write the same keys, and reported 58 wrong answers, each "a value that this load never writes".
+All were read in epochs 775 to 792, and the third round began at 768. We did not compare the values with the third round's. No other part of any round had a wrong answer. Rounds must wait for each other.
