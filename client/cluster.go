@@ -192,7 +192,7 @@ func (c *Client) Connect(ctx context.Context, start, end []byte) error {
 // A Placement says who holds a shard.
 type Placement struct {
 	verify.Shard
-	Holders []string // the URLs of its primary, if it has one, then its other members and mirrors
+	Holders []string // the URLs of its primary, if it has one, then its other members and its caches
 }
 
 // A Layout is the shard map. It is not proven.

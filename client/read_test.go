@@ -293,7 +293,7 @@ func TestWaitingReadsShareRequests(t *testing.T) {
 
 func TestMirrorsShareTheReads(t *testing.T) {
 	f := newFake(t, fruit)
-	f.setAll(faults{lieOfMap: func(m *wire.Map) { m.Routes[0].Members, m.Routes[0].Mirrors = []wire.Peer{1, 2}, []wire.Peer{3} }})
+	f.setAll(faults{lieOfMap: func(m *wire.Map) { m.Routes[0].Members, m.Routes[0].Caches = []wire.Peer{1, 2}, []wire.Peer{3} }})
 	c := f.client(client.Options{})
 	must(0, c.ReplaceMap(t.Context()))
 	from := map[string]bool{}

@@ -5,7 +5,7 @@
 #   scripts/beside.sh PROGRAM CASE
 #
 #   none   nothing happens
-#   hot    a full shard gets HOT_RATE reads a second, and so mirrors
+#   hot    a full shard gets HOT_RATE reads a second, and so caches
 #   lost   a node is killed, and its shards are copied
 #   slow   a node is stopped for 80 ms in every 100
 #

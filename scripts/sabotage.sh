@@ -908,7 +908,7 @@ guard "a backup's check for a part that has failed" internal/node/replica TestT8
 guard "asking for a missed commit batch" internal/testing/sim TestT7ANodeThatMissed \
 	internal/node/replica/missed.go 'max(loggedSeq, b.Seq+1)' 'max(loggedSeq, b.Seq)'
 
-guard "passing commit batches on" internal/testing/sim TestT7AMirror \
+guard "passing commit batches on" internal/testing/sim TestT7ALearner \
 	internal/node/notice.go 'n.links.Feed(s, s.SetState(state, n.session.Epoch()))' 's.SetState(state, n.session.Epoch())'
 
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \

@@ -203,7 +203,7 @@ func (a *Archive) sourcesOf(shard *wire.SealedShard, epoch uint64, keys wire.Key
 	}
 	backups := slices.DeleteFunc(slices.Clone(shard.Members), func(p wire.Peer) bool { return p == shard.Primary })
 	first := a.cfg.Self.Number() % max(1, len(backups))
-	all := slices.Concat(backups[first:], backups[:first], shard.Learners, shard.Mirrors, shard.Leaving)
+	all := slices.Concat(backups[first:], backups[:first], shard.Learners, shard.Leaving)
 	if shard.Primary != 0 {
 		all = append(all, shard.Primary)
 	}

@@ -32,8 +32,8 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Replicate:
 			n.links.Receive(from, m)
-		case *wire.WantFeed:
-			n.links.FeedMirror(from, m)
+		case *wire.WantPages, *wire.SuppliedPages, *wire.Upcoming:
+			n.cache.Receive(from, m)
 		case *wire.Aids:
 			n.aids.Receive(from, m)
 		case *wire.Appeal:
@@ -89,6 +89,7 @@ func (n *Node) onSealerDown(from wire.Peer, m *wire.SealerDown) {
 
 // PeerDown implements machine.Machine.
 func (n *Node) PeerDown(id wire.Peer) {
+	n.cache.PeerDown(id)
 	if n.peers.Down(id) {
 		n.review()
 	} else if n.session.PeerDown(id) {
@@ -124,6 +125,7 @@ func (n *Node) Tick() {
 		n.reads.KeepPastSoon()
 	}
 	n.hearsay.Tick()
+	n.cache.Tick()
 	if n.intake.Tick(); !n.intake.Idle() {
 		n.peers.Stir()
 	}
@@ -143,7 +145,7 @@ func (n *Node) Tick() {
 // TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
 // ride on the ticks that review the shards.
 func (n *Node) TickDue() time.Duration {
-	return min(n.peers.Due(), n.schedule.Due(), n.session.Due())
+	return min(n.peers.Due(), n.schedule.Due(), n.session.Due(), n.cache.Due())
 }
 
 // Answer implements machine.Machine. A node answers other nodes' repairs and recalls.
@@ -179,6 +181,7 @@ func (n *Node) computed(s *shards.Shard, batches []*replica.Batch, offering *txn
 	n.terms.Send(s, last.Seq)
 	if n.schedule.Phase() == pace.Closing { // A batch of the main round is usually the cut.
 		n.heat.OpenAhead(last)
+		n.cache.Computed(s, last)
 	}
 }
 

@@ -25,6 +25,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
 	n.hearsay.Sealed(m)
+	n.cache.Notice(m)
 
 	changed := first || len(m.Shards) != len(n.shards.All())
 	var newcomers []replication.Newcomer
@@ -68,7 +69,6 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.ids.Sealed(m)
 	if changed {
 		n.links.Welcome(newcomers)
-		n.recovery.ReviewMirrors()
 	}
 	if n.log.Noticed(m); !steady {
 		n.readers.Publish(m)
@@ -92,8 +92,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 	for i := range m.Shards {
 		state := &m.Shards[i]
 		s := n.shards.Get(state.Shard)
-		if listed := s != nil && s.Listed(); listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
-			s = n.shards.Add(state.Shard)
+		if s != nil && s.Listed() && supersedes(state, s.State()) {
 			newcomers = replication.AppendNewcomers(newcomers, s, s.State(), state)
 			changed = n.setState(s, *s.State(), state) || changed
 		}
@@ -102,15 +101,15 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		n.shards.Reorder()
 		n.peers.Meet()
 		n.links.Welcome(newcomers)
-		n.recovery.ReviewMirrors()
 	}
+	n.cache.Assign(m)
 	n.reads.Assign(m)
 }
 
 // supersedes reports whether next is the later of two states of one epoch, within
-// which generations and lists of mirrors only grow.
+// which generations and lists of caches only grow.
 func supersedes(next, old *wire.ShardState) bool {
-	return next.Generation > old.Generation || len(next.Mirrors) > len(old.Mirrors)
+	return next.Generation > old.Generation || len(next.Caches) > len(old.Caches)
 }
 
 // setState gives a shard committed state, and reports whether its range or its
@@ -136,7 +135,7 @@ func (n *Node) setState(s *shards.Shard, old wire.ShardState, state *wire.ShardS
 		}
 	}
 	return followed != s.Follows() || !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||
-		!slices.Equal(old.Learners, state.Learners) || !slices.Equal(old.Mirrors, state.Mirrors) ||
+		!slices.Equal(old.Learners, state.Learners) ||
 		old.AbsorbedEpoch != state.AbsorbedEpoch || old.FirstSeq != state.FirstSeq
 }
 

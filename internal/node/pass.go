@@ -50,7 +50,7 @@ func (n *Node) advance(s *shards.Shard) {
 		need := cores.Spare
 		if s.AwaitsCommit() {
 			need = cores.ForCommit
-		} else if s.Active() && !s.Mirrored() && !n.aids.StandsBy(s) {
+		} else if s.Active() && !n.aids.StandsBy(s) {
 			need = cores.ForSeal
 		}
 		n.queue.Add(s, need)

@@ -26,6 +26,9 @@ func (n *Node) reportHealth() {
 	reads := n.heat.TakeEpoch()
 	r.Gaps = n.recovery.Gaps()
 	n.lags.Report()
+	for _, s := range n.cache.Shards() {
+		r.Loads = append(r.Loads, wire.Load{Shard: s.Shard, Reads: reads[s.Shard]})
+	}
 	for _, s := range n.shards.All() {
 		if !s.Listed() || !s.Follows() || !s.Ready() || !s.Linked() {
 			continue

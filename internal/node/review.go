@@ -24,7 +24,6 @@ func (n *Node) tickPeers() {
 	if n.heat.Pulse(n.intake.Taken()) {
 		n.terms.MakeLeaves()
 	}
-	n.links.AskForFeeds()
 	n.review()
 	// A pulse goes without batches, so that it can overtake them.
 	n.sendToPeers()
@@ -35,7 +34,7 @@ func (n *Node) tickPeers() {
 	n.aids.AskInPulses()
 	n.room.TellPeers()
 	n.peers.SpacePulses(peers.Repose{
-		Busy: !n.intake.Idle() || n.recovery.Busy() || n.appeals.Pending() || n.log.Waited() > 0, Dormant: n.log.Dormant(),
+		Busy: !n.intake.Idle() || n.recovery.Busy() || n.appeals.Pending() || n.log.Waited() > 0 || n.heat.Any(), Dormant: n.log.Dormant(),
 	})
 	n.sendToPeers()
 }

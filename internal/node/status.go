@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/shardroot/shardroot/internal/node/cache"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -10,6 +11,7 @@ import (
 // Counts are totals since the process started.
 type Counts struct {
 	recovery.Counts
+	Cache       cache.Counts
 	Sealed      uint64 // writes acknowledged
 	Refused     uint64 // writes refused before they reached a batch
 	Batches     uint64 // batches closed
@@ -45,7 +47,7 @@ func (n *Node) Status() Status { return *n.status.Load() }
 
 // totals gathers the parts' counts.
 func (n *Node) totals() Counts {
-	c := Counts{Counts: n.recovered}
+	c := Counts{Counts: n.recovered, Cache: n.cache.Counts()}
 	c.Sealed, c.Refused = n.intake.Answered()
 	c.Batches, c.LateBatches = n.schedule.Batches()
 	aided := n.aids.Counts()

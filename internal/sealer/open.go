@@ -70,7 +70,7 @@ type Config struct {
 	Amended func(id uint64, state *ledger.State, refusal error)
 }
 
-// A Planner decides splits, moves and mirrors.
+// A Planner decides splits, moves and caches.
 type Planner = proposer.Planner
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.

@@ -10,4 +10,4 @@ Found by: reading the code
 **Fix.** Mirrors report it too. One that has done so in more than eight epochs, while the members were well, is dismissed and not chosen for that shard for 15 minutes, so it does not slow the readers with a new grant either.
 The next gets twice as long, as a learner does.
 
-**Test.** `TestAMirrorThatCannotCopyGivesWayToAnother`. The node's report has no test of its own for a mirror.
+**Test.** Mirrors have given way to [caches](../caches.md), which copy nothing. `TestACacheLeavesASourceThatFailsWithinASecond` has one that cannot fetch.

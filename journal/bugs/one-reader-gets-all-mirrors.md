@@ -11,6 +11,6 @@ A small shard needed no claim for that.
 **Fix.** Readers' claims are gone, with `/v1/demand`. Nothing can tell a true one from a false one, and a claim that is cut down to what was counted adds nothing. Growth goes by the holders that are overrun.
 The same reader now gets 15 copies of a large shard, and under 48 of a small one, and busy machines are taken only for counted reads.
 
-**Test.** `TestAReaderWhoOverrunsOneHolderGetsOnlyOneWaveOfMirrors` and `TestOneOverrunHolderOfASmallShardDoesNotBringAllMirrors`.
+**Test.** `TestOneOverrunHolderOfASmallShardDoesNotBringAllCaches`. Mirrors and their waves have given way to [caches](../caches.md), which cost only what is read from them.
 
 **Cost.** An honest crowd gets its mirrors in waves again. [When claims were added](../one-wave.md), that took 16 to 17 s against 8 to 10. It was not timed again.

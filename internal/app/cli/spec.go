@@ -32,7 +32,7 @@ func (s *specFlags) add(flags *pflag.FlagSet, defaults registry.Spec) {
 	flags.IntVar(&s.Scaling.MaxShards, "max-shards", 0, "split no further than this many shards (default: all that the opening key has room for)")
 	flags.IntVar(&s.Scaling.SplitWrites, "split-writes", defaults.Scaling.SplitWrites, "writes a second at which a shard splits")
 	flags.BoolVar(&s.noMerges, "no-merges", false, "keep small shards apart, until allow-merges is run")
-	flags.IntVar(&s.Scaling.MirrorReads, "mirror-reads", defaults.Scaling.MirrorReads, "reads a second, for each core of a shard's holders, at which it gets mirrors")
+	flags.IntVar(&s.Scaling.MirrorReads, "mirror-reads", defaults.Scaling.MirrorReads, "reads a second, for each core of a shard's holders, at which it gets caches")
 	flags.DurationVar(&s.Scaling.ReplaceAfter, "replace-after", defaults.Scaling.ReplaceAfter, "how long a node is down before it is given up")
 	flags.StringVar(&s.samplePath, "sample", "", "a `file` of typical keys, one a line, from which to draw the shards' ranges")
 	flags.StringVar(&s.keyDir, "key", "", "use the opening key in this `folder`, which a ceremony made")

@@ -107,14 +107,9 @@ func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	if from.IsArchive() || e.tookForKeeper(from, message, sizeBytes) || m == nil { // Archives only ask.
 		return
 	}
-	if from.IsSealer() {
-		switch message := message.(type) {
-		case *wire.Notice:
-			_ = e.seated(e.gate.seats.HearNotice(message)) // The rest of it does not rest on its seats.
-			e.key.Notice(message)
-		case *wire.Assignment:
-			e.key.Assignment(message)
-		}
+	if notice, ok := message.(*wire.Notice); ok && from.IsSealer() {
+		_ = e.seated(e.gate.seats.HearNotice(notice)) // The rest of it does not rest on its seats.
+		e.key.Notice(notice)
 	}
 	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) && !e.isKeepersAnswer(from, message) {
 		e.deliverLast(e.ctx, receive, sizeBytes)

@@ -129,7 +129,7 @@ func (s *Spec) plan() (*plan, error) {
 	case s.Scaling.MaxShards != 0 && s.Scaling.MaxShards < s.Shards:
 		return nil, fmt.Errorf("a registry of at most %d shards cannot start with %d", s.Scaling.MaxShards, s.Shards)
 	case s.Scaling.SplitWrites < 0 || s.Scaling.MirrorReads < 0 || s.Scaling.ReplaceAfter < 0:
-		return nil, errors.New("the thresholds for splits, mirrors and replacing nodes cannot be negative")
+		return nil, errors.New("the thresholds for splits, caches and replacing nodes cannot be negative")
 	}
 	shape, err := ShapeFor(s.Shards, s.ShardNumbers, s.Slots)
 	if err != nil {

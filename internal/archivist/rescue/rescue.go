@@ -46,7 +46,7 @@ type backoff struct {
 
 // Repair calls run with a stand-in for a peer, for each archive that may have the cut. It reports whether run succeeded.
 func (a *Archives) Repair(state *wire.ShardState, run func(repair.Call) error) bool {
-	if slices.Contains(state.Mirrors, a.Self) || !a.isDue(state) {
+	if slices.Contains(state.Caches, a.Self) || !a.isDue(state) {
 		return false
 	}
 	d, err := a.List()

@@ -5,18 +5,18 @@ import (
 	"sync/atomic"
 )
 
-// A shardFloor is the floor of each key of a shard. A mirrored shard's holders get an
+// A shardFloor is the floor of each key of a shard. The caches of a shard get an
 // epoch at different moments, and with one floor for all its keys, an answer from the
 // first would make the reads at all the others wait.
 type shardFloor struct {
 	all atomic.Uint64
-	// byKey is nil unless the shard is mirrored, and newest is the greatest that it has held.
+	// byKey is nil unless the shard is cached, and newest is the greatest that it has held.
 	byKey  atomic.Pointer[keyFloors]
 	newest atomic.Uint64
 }
 
 // keyFloors are indexed by a hash. Keys that share one only wait more often. All shards
-// share them, since a node may claim that every shard is mirrored.
+// share them, since a node may claim that every shard is cached.
 type keyFloors [1 << 15]atomic.Uint64
 
 var keyFloorSeed = maphash.MakeSeed()

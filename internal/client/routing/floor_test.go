@@ -9,7 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
+func TestACachedShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
 	var f shardFloor
 	key, byKey := []byte("read"), new(keyFloors)
 	expect := func(when string, own, whole uint64, others int) {
@@ -27,12 +27,12 @@ func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
 	}
 	f.raise(key, 5)
 	f.tellKeysApart(byKey)
-	expect("after a read without mirrors", 5, 5, 1000)
+	expect("after a read without caches", 5, 5, 1000)
 	f.raise(key, 6)
 	f.tellKeysApart(byKey)
-	expect("after a read with mirrors", 6, 6, 0)
+	expect("after a read with caches", 6, 6, 0)
 	f.tellKeysApart(nil)
-	expect("once the mirrors have gone", 6, 6, 1000)
+	expect("once the caches have gone", 6, 6, 1000)
 	f.tellKeysApart(byKey)
 	expect("once they are back", 6, 6, 1000)
 	f.raise(key, 7)
@@ -40,11 +40,11 @@ func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
 	expect("after a range", 8, 8, 1000)
 }
 
-func TestAMapOfManyMirroredShardsTakesLittleMemory(t *testing.T) {
+func TestAMapOfManyCachedShardsTakesLittleMemory(t *testing.T) {
 	const shards, mostBytesEach = 1000, 8 << 10
 	var m wire.Map
 	for i := range shards {
-		m.Routes = append(m.Routes, wire.Route{Shard: uint32(i), Lo: fmt.Appendf(nil, "%04d", i), Hi: fmt.Appendf(nil, "%04d", i+1), Mirrors: []wire.Peer{1}})
+		m.Routes = append(m.Routes, wire.Route{Shard: uint32(i), Lo: fmt.Appendf(nil, "%04d", i), Hi: fmt.Appendf(nil, "%04d", i+1), Caches: []wire.Peer{1}})
 	}
 	m.Routes[0].Lo, m.Routes[shards-1].Hi = nil, nil
 	var before, after runtime.MemStats

@@ -33,10 +33,10 @@ func isOverrun(n, other *remote.Node, at time.Duration) bool {
 func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace) []*remote.Node {
 	at := remote.Now()
 	var order []*remote.Node
-	switch hot := r.countRead(int64(at)); {
+	switch hot := r.countRead(int64(at), r.cached); {
 	case len(r.Holders) == 0:
-	case hot || r.mirrored:
-		order = r.sharedOrder(key, hot, int64(at))
+	case hot || r.cached:
+		order = r.sharedOrder(key, int64(at))
 	default:
 		order = slices.Clone(r.Holders)
 		near := order[:max(1, r.nearestFirst(order, at))]
@@ -62,7 +62,7 @@ func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace
 // near as can be, it has the others measured now and then.
 func (h *History) nearestFirst(holders []*remote.Node, at time.Duration) (near int) {
 	distance, _ := holders[0].Distance(at)
-	near = remote.SortHoldersByDistance(holders, at, h.copying)
+	near = remote.SortHoldersByDistance(holders, at, (*remote.Node).Copying)
 	if distance > remote.NearSlack && len(holders) > 1 {
 		holders[1+rand.N(len(holders)-1)].Recheck(at)
 	}
@@ -72,7 +72,7 @@ func (h *History) nearestFirst(holders []*remote.Node, at time.Duration) (near i
 // sooner returns the first of some far nodes that would answer before the near one does, or nil.
 func (h *History) sooner(near *remote.Node, far []*remote.Node, at time.Duration) *remote.Node {
 	for _, n := range far {
-		if n.Delay(at) < near.Delay(at) && !n.Shunned() && !h.copying(n) {
+		if n.Delay(at) < near.Delay(at) && !n.Shunned() && !n.Copying() {
 			return n
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
-// This file divides the reads of a shard that is hot, or has mirrors, among its nearest holders.
+// This file divides the reads of a shard that is hot, or has caches, among its nearest holders.
 
 const (
 	// A shard that this client reads hotReads times in hotWindow is hot, and
@@ -19,8 +19,8 @@ const (
 
 	// rosterLife is how long a roster is used before it is drawn up again.
 	rosterLife = 20 * time.Millisecond
-	// Members are left to the shard's writes once each has sparingMirrors that are ready.
-	sparingMirrors = 4
+	// Members are left to the shard's writes, and to supplying its caches, once each has sparingCaches.
+	sparingCaches = 2
 
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
@@ -35,10 +35,11 @@ type roster struct {
 	copying []*remote.Node
 	members []*remote.Node // all of them, by distance
 	far     []*remote.Node // the holders that are not among the nearest, by distance
-	// shares divides the keys while only members serve. It is nil once mirrors do, and then each gets as many.
+	// shares divides the keys while only members serve. It is nil once caches do, and then each gets as many.
 	shares *shares
 	lagged int // see shares.follow
-	// wide says that only mirrors serve. Each then has so few pages that it can ready its neighbour's too.
+	// wide says that only caches serve. Each then has so few pages that it can fetch its neighbours' too. One that
+	// fails keeps its place, so that only its own keys move, half of them to each side.
 	wide bool
 }
 
@@ -47,7 +48,7 @@ func (r *roster) strips() int {
 	if r.shares != nil {
 		return memberStrips
 	}
-	return len(r.serving)
+	return 2 * len(r.serving)
 }
 
 // home returns which of the serving holders gets a strip.
@@ -55,7 +56,35 @@ func (r *roster) home(strip int) int {
 	if r.shares != nil {
 		return r.shares.home(strip)
 	}
-	return strip
+	return strip / 2
+}
+
+// nearby returns the i'th holder to ask about a strip: its own, and then those beside that on the strip's side.
+func (r *roster) nearby(strip, i int) *remote.Node {
+	n := len(r.serving)
+	if r.wide && (strip%2 == 0 && strip > 0 || strip == 2*n-1) {
+		i = n - i%n
+	}
+	return r.serving[(r.home(strip)+i)%n]
+}
+
+func failed(n *remote.Node) bool { return n.Shunned() || n.Copying() }
+
+// able returns the first two of the holders within reach of a strip that have not failed, or else that have.
+func (r *roster) able(strip int) (first, second *remote.Node) {
+	for i := 0; i < reach && r.wide; i++ {
+		switch n := r.nearby(strip, i); {
+		case failed(n):
+		case first != nil:
+			return first, n
+		default:
+			first = n
+		}
+	}
+	if first != nil {
+		return first, first
+	}
+	return r.nearby(strip, 0), r.nearby(strip, 1)
 }
 
 // strays reports whether single reads may leave a serving holder that lags. A few stray reads have a holder
@@ -80,7 +109,7 @@ func (r *Route) rosterAt(at int64) *roster {
 	for i, n := range r.Holders {
 		switch {
 		case n.Shunned(), slices.Contains(fresh.far, n):
-		case r.copying(n):
+		case n.Copying():
 			fresh.copying = append(fresh.copying, n)
 		default:
 			if fresh.serving = append(fresh.serving, n); i < r.members {
@@ -93,19 +122,17 @@ func (r *Route) rosterAt(at int64) *roster {
 			fresh.members = append(fresh.members, n)
 		}
 	}
-	mirrors := fresh.serving[members:]
-	if len(mirrors) >= sparingMirrors*r.members {
-		fresh.serving, fresh.wide = mirrors, true
+	caches := fresh.serving[members:]
+	if len(caches) >= sparingCaches*r.members {
+		fresh.serving = slices.DeleteFunc(slices.Clone(r.Holders[r.members:]), func(n *remote.Node) bool { return slices.Contains(fresh.far, n) })
+		fresh.wide = true
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.Holders[:max(1, r.members)]
 	}
-	if len(mirrors) == 0 {
+	if len(caches) == 0 {
 		if fresh.shares = new(shares); old != nil && old.shares != nil && at-old.until < int64(time.Second) {
 			*fresh.shares, fresh.lagged = *old.shares, old.lagged
-		}
-		if r.mirrored && len(fresh.copying) > 0 {
-			fresh.lagged = 0 // The backups send the mirrors their copy, and cold reads would only hold that up.
 		}
 		fresh.lagged = fresh.shares.follow(fresh.serving, time.Duration(at), fresh.lagged)
 	}
@@ -113,8 +140,8 @@ func (r *Route) rosterAt(at int64) *roster {
 	return fresh
 }
 
-// countRead counts a read, and reports whether the shard is hot.
-func (h *History) countRead(at int64) bool {
+// countRead counts a read, and reports whether the shard is hot. One with caches keeps its spread in any case.
+func (h *History) countRead(at int64, cached bool) bool {
 	if at > h.windowEnd.Load() {
 		h.windowEnd.Store(at + int64(hotWindow))
 		h.reads.Store(0)
@@ -123,36 +150,32 @@ func (h *History) countRead(at int64) bool {
 		h.hotUntil.Store(at + int64(time.Second))
 	}
 	hot := at < h.hotUntil.Load()
-	if !hot && h.spread.Load() != nil {
+	if !hot && !cached && h.spread.Load() != nil {
 		h.spread.Store(nil)
 	}
 	return hot
 }
 
-// sharedOrder is readOrder for a shard that is hot or has mirrors.
-func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
+// sharedOrder is readOrder for a shard that is hot or has caches.
+func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	roster := r.rosterAt(at)
-	serving, strip := roster.serving, rand.N(roster.strips())
-	if hot {
-		strip = r.spreadOf().place(key, roster.strips())
-	}
-	home := roster.home(strip)
+	strip := r.spreadOf().place(key, roster.strips())
 	order := make([]*remote.Node, 0, 1+reach+r.members)
 	if len(roster.copying) > 0 {
-		if n := roster.copying[rand.N(len(roster.copying))]; r.copying(n) && r.Reads.Readiness(n).MayAsk(at) {
+		if n := roster.copying[rand.N(len(roster.copying))]; n.Copying() && n.MayAsk(at) {
 			order = append(order, n)
 		}
 	}
-	first, second := serving[home], serving[(home+1)%len(serving)]
+	first, second := roster.able(strip)
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.Lags(second, 2) && roster.strays(home, at) || roster.wide && slower(first, second, time.Duration(at)) || first.GivesWayTo(second) {
+	if first.Lags(second, 2) && roster.strays(roster.home(strip), at) || roster.wide && slower(first, second, time.Duration(at)) || first.GivesWayTo(second) {
 		first, second = second, first
 	}
-	// Members come early, since mirrors lack the epochs from before they came. An
+	// Members come early, since caches refer some questions to them. An
 	// ask passes over the nodes that a list repeats.
 	order = append(append(order, first, second), roster.members...)
-	for i := 2; i < min(reach, len(serving)); i++ {
-		order = append(order, serving[(home+i)%len(serving)])
+	for i := 2; i < min(reach, len(roster.serving)); i++ {
+		order = append(order, roster.nearby(strip, i))
 	}
 	if n := r.sooner(first, roster.far, time.Duration(at)); n != nil && order[0] == first {
 		return slices.Insert(order, 0, n)
@@ -162,20 +185,19 @@ func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 
 // Relief returns the holder for which a read of key should wait, if it is now in
 // from's queue, or nil if the shard is not hot or that queue is short. The backlog
-// that grew before the mirrors were ready thus reaches each as it has room.
+// that grew before the caches came thus reaches each as it has room.
 func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	at := int64(remote.Now())
-	if len(r.Holders) == 0 || !r.mirrored && at >= r.hotUntil.Load() {
+	if len(r.Holders) == 0 || !r.cached && at >= r.hotUntil.Load() {
 		return nil
 	}
 	roster := r.rosterAt(at)
-	serving := roster.serving
-	home := roster.home(r.spreadOf().home(key, roster.strips()))
-	if !roster.strays(home, at) {
-		serving, home = serving[home:][:1], 0
+	strip, holders := r.spreadOf().home(key, roster.strips()), min(reach, len(roster.serving))
+	if !roster.strays(roster.home(strip), at) {
+		holders = 1
 	}
-	for i := range min(reach, len(serving)) {
-		if n := serving[(home+i)%len(serving)]; n.LatestBacklog() < remote.ShortQueue {
+	for i := range holders {
+		if n := roster.nearby(strip, i); n.LatestBacklog() < remote.ShortQueue && (!roster.wide || !failed(n)) {
 			if n == from {
 				return nil
 			}
@@ -188,7 +210,7 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 // Divided reports whether the shard is hot, and each of a few holders is asked about a large part of its keys.
 func (h *History) Divided() bool {
 	roster := h.roster.Load()
-	return h.spread.Load() != nil && (roster == nil || !roster.wide)
+	return int64(remote.Now()) < h.hotUntil.Load() && (roster == nil || !roster.wide)
 }
 
 func (h *History) spreadOf() *spread {

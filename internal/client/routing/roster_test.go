@@ -15,13 +15,13 @@ import (
 const testMembers, testKeys, longQueue = 3, 256, 8 * remote.ShortQueue
 
 // hotRoute returns the route of a shard whose one-byte keys are read evenly. Its
-// mirrors from the given one on are copying, and not to be probed.
-func hotRoute(mirrors, ready int) *Route {
-	r := &Route{mirrored: true, members: testMembers, History: new(History)}
-	for i := range testMembers + mirrors {
+// caches from the given one on are copying, and not to be probed.
+func hotRoute(caches, ready int) *Route {
+	r := &Route{cached: true, members: testMembers, History: new(History)}
+	for i := range testMembers + caches {
 		n := new(remote.Node)
 		if r.Holders = append(r.Holders, n); i >= testMembers+ready {
-			n.ExpectCopying()
+			n.NoteCopying()
 			n.MayAsk(int64(remote.Now() + time.Hour))
 		}
 	}
@@ -44,27 +44,45 @@ func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 		{0, 0, 1},
 		{1, 0, 4},
 		{5, 0, 8},
-		{16, testMembers, 16},
+		{8, testMembers, 8},
 		{32, testMembers, 32},
 	} {
-		r := hotRoute(32, c.ready)
+		r := hotRoute(max(c.ready, 1), c.ready)
 		for key := range testKeys {
 			if got, want := firstAsked(r, key), c.firstHolder+key*c.holders/testKeys; got != want {
-				t.Fatalf("%d mirrors ready: key %d went to holder %d, want %d", c.ready, key, got, want)
+				t.Fatalf("%d caches ready: key %d went to holder %d, want %d", c.ready, key, got, want)
 			}
 		}
 		if order := r.readOrder([]byte{99}, httpwire.Optional{}, keyPace()); !slices.Equal(order[2:][:testMembers], r.Holders[:testMembers]) {
-			t.Errorf("%d mirrors ready: the members are not asked after two holders", c.ready)
+			t.Errorf("%d caches ready: the members are not asked after two holders", c.ready)
 		}
 	}
 }
 
-func TestACopyingMirrorGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
+func TestOnlyTheKeysOfAFailedCacheMoveHalfToEachSide(t *testing.T) {
+	const caches, failed = 8, testMembers + 4
+	r := hotRoute(caches, caches)
+	r.Holders[failed].ShunAsLiar()
+	for key := range testKeys {
+		want := testMembers + key*caches/testKeys
+		if want == failed {
+			want += key*2*caches/testKeys%2*2 - 1
+		}
+		if got := firstAsked(r, key); got != want {
+			t.Fatalf("key %d went to holder %d, want %d", key, got, want)
+		}
+		if got := r.Relief([]byte{byte(key)}, r.Holders[failed]); got != r.Holders[want] {
+			t.Fatalf("a queued read of key %d moved to holder %d, want %d", key, slices.Index(r.Holders, got), want)
+		}
+	}
+}
+
+func TestARecoveringHolderGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - remote.Now())
 		r := hotRoute(1, 0)
-		mirror := r.Holders[testMembers]
-		mirror.NoteCopying()
+		cache := r.Holders[testMembers]
+		cache.NoteCopying()
 		asked := func() (reads int) {
 			time.Sleep(200 * time.Millisecond)
 			for key := range testKeys {
@@ -77,14 +95,14 @@ func TestACopyingMirrorGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
 		if first, second := asked(), asked(); first != 1 || second != 1 {
 			t.Errorf("it got %d and %d reads while it copied, want one each time", first, second)
 		}
-		mirror.Answered()
+		cache.Answered()
 		if got, want := asked(), testKeys/len(r.Holders); got != want {
 			t.Errorf("it got %d reads once it had answered, want %d", got, want)
 		}
 	})
 }
 
-func TestCopyingMirrorsGetNoReadsWhenTheMembersAreShunned(t *testing.T) {
+func TestRecoveringCachesGetNoReadsWhenTheMembersAreShunned(t *testing.T) {
 	r := hotRoute(32, 0)
 	for _, n := range r.Holders[:testMembers] {
 		n.ShunAsLiar()
@@ -98,20 +116,20 @@ func TestCopyingMirrorsGetNoReadsWhenTheMembersAreShunned(t *testing.T) {
 
 func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	r, key := hotRoute(32, 32), []byte{0}
-	mirrors, overrun := r.Holders[testMembers:], r.Holders[0]
-	if r.Relief(key, mirrors[0]) != nil {
+	caches, overrun := r.Holders[testMembers:], r.Holders[0]
+	if r.Relief(key, caches[0]) != nil {
 		t.Error("a read moved from its own holder's short queue")
 	}
 	for i := range reach {
-		if got := r.Relief(key, overrun); got != mirrors[i] {
-			t.Errorf("with %d queues full, a read moved to mirror %d", i, slices.Index(mirrors, got))
+		if got := r.Relief(key, overrun); got != caches[i] {
+			t.Errorf("with %d queues full, a read moved to cache %d", i, slices.Index(caches, got))
 		}
-		mirrors[i].PretendBacklog(remote.ShortQueue, 0)
+		caches[i].PretendBacklog(remote.ShortQueue, 0)
 	}
 	if r.Relief(key, overrun) != overrun {
 		t.Error("a read did not stay though no holder near its key had room")
 	}
-	if mirrors[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != mirrors[1] {
+	if caches[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != caches[1] {
 		t.Error("a new read did not pass over a queue four times its neighbour's")
 	}
 }
@@ -151,14 +169,14 @@ func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {
 	})
 }
 
-func TestReadsAvoidAStalledHolderOnlyAmongManyMirrors(t *testing.T) {
+func TestReadsAvoidAStalledHolderOnlyAmongManyCaches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - remote.Now())
-		for mirrors, many := range map[int]bool{2: false, 32: true} {
-			r := hotRoute(mirrors, mirrors)
+		for caches, many := range map[int]bool{2: false, 32: true} {
+			r := hotRoute(caches, caches)
 			home := firstAsked(r, 0)
 			if r.Divided() == many {
-				t.Errorf("%d mirrors: Divided() = %v", mirrors, many)
+				t.Errorf("%d caches: Divided() = %v", caches, many)
 			}
 			for _, c := range []struct {
 				silence, neighbours time.Duration
@@ -167,7 +185,7 @@ func TestReadsAvoidAStalledHolderOnlyAmongManyMirrors(t *testing.T) {
 				r.Holders[home].PretendSilence(c.silence * time.Millisecond)
 				r.Holders[home+1].PretendSilence(c.neighbours * time.Millisecond)
 				if got := firstAsked(r, 0); got != home != c.leaves || got > home+1 {
-					t.Errorf("%d mirrors, %+v: a read for holder %d went to %d", mirrors, c, home, got)
+					t.Errorf("%d caches, %+v: a read for holder %d went to %d", caches, c, home, got)
 				}
 			}
 		}
@@ -201,17 +219,5 @@ func TestASilentMemberShedsAllItsKeys(t *testing.T) {
 				t.Errorf("the silent member %d got %d keys and kept %d in its queue, want none", silent, asked, queued)
 			}
 		})
-	}
-}
-
-func TestAMirrorThatCopiesOneShardKeepsTheReadersOfAnother(t *testing.T) {
-	first, was := hotRoute(16, 16), hotRoute(0, 0)
-	first.expectCopying(first)
-	second := *was
-	second.Holders = slices.Concat(was.Holders, first.Holders[testMembers:])
-	second.expectCopying(was)
-	at := int64(remote.Now())
-	if serving, copying := first.rosterAt(at).serving, second.rosterAt(at).copying; len(serving) != 16 || len(copying) != 16 {
-		t.Errorf("%d mirrors serve the first shard and %d copy the second, want 16 and 16", len(serving), len(copying))
 	}
 }

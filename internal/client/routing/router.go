@@ -23,7 +23,7 @@ type Router struct {
 	// swap is held for writing to replace the table, and for reading to raise a
 	// floor, so that no floor is raised on a shard that has just been split.
 	swap  sync.RWMutex
-	byKey *keyFloors // nil until a shard is mirrored
+	byKey *keyFloors // nil until a shard is cached
 
 	// Asking a shard's backups has a turn of its own. A primary that is cut off may keep
 	// telling of a map that it cannot give, and would take every turn.
@@ -78,16 +78,15 @@ func (r *Router) install(base *Table, changes *wire.Map, from *remote.Node, d *r
 			route.History = new(History)
 			route.floor.all.Store(r.highest.Load())
 		}
-		route.expectCopying(was)
 		route.floor.tellKeysApart(r.keyFloorsOf(route))
 	}
 	r.current.Store(t)
 	return nil
 }
 
-// keyFloorsOf returns nil unless a route is mirrored. The caller holds swap for writing.
+// keyFloorsOf returns nil unless a route is cached. The caller holds swap for writing.
 func (r *Router) keyFloorsOf(route *Route) *keyFloors {
-	if !route.mirrored {
+	if !route.cached {
 		return nil
 	}
 	if r.byKey == nil {

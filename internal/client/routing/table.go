@@ -21,7 +21,7 @@ const (
 
 	// maxFamiliarTries bounds the search for a node that has a connection open.
 	maxFamiliarTries = 128
-	// maxHolders is more members and mirrors than the sealers give a shard.
+	// maxHolders is more members and caches than the sealers give a shard.
 	maxHolders = 256
 )
 
@@ -46,8 +46,8 @@ type Route struct {
 	WriteURL string         // the primary's; empty if there is none
 	Backups  []string       // the write URLs of the other members
 	Holders  []*remote.Node // the primary first
-	mirrored bool
-	members  int             // how many of the holders are no mirrors
+	cached   bool
+	members  int             // how many of the holders are no caches
 	former   []formerPrimary // oldest first
 	*History
 }
@@ -66,27 +66,6 @@ func (r *Route) succeed(was *Route, epoch uint64) {
 		r.former = append(slices.Clip(r.former[max(0, len(r.former)+1-maxFormer):]), formerPrimary{was.Holders[0], epoch})
 	}
 }
-
-// expectCopying gives each holder of a mirrored shard a readiness for that shard, and marks
-// those that it has gained since was.
-func (r *Route) expectCopying(was *Route) {
-	if !r.mirrored {
-		r.Reads.SetHolders(nil)
-		return
-	}
-	holders := make(map[*remote.Node]*remote.Readiness, len(r.Holders))
-	for _, n := range r.Holders {
-		held := slices.Contains(was.Holders, n)
-		if known := r.Reads.Readiness(n); held && known != &n.Readiness {
-			holders[n] = known
-		} else if holders[n] = new(remote.Readiness); !held || was.copying(n) {
-			holders[n].ExpectCopying()
-		}
-	}
-	r.Reads.SetHolders(holders)
-}
-
-func (h *History) copying(n *remote.Node) bool { return h.Reads.Readiness(n).Copying() }
 
 // A History is what this client has done with a shard.
 type History struct {
@@ -126,7 +105,7 @@ func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, er
 		t.shards, t.Peers = base.shardsBeside(changes.Routes), maps.Clone(base.Peers)
 	}
 	for _, r := range changes.Routes {
-		if len(r.Members)+len(r.Mirrors) > maxHolders {
+		if len(r.Members)+len(r.Caches) > maxHolders {
 			return nil, fmt.Errorf("the shard map gives shard %d more than %d holders", r.Shard, maxHolders)
 		}
 		r.Lo, r.Hi = bytes.Clone(r.Lo), bytes.Clone(r.Hi) // Let go of the reply.
@@ -150,8 +129,8 @@ func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, er
 	}
 	t.Routes = make([]Route, 0, len(t.shards))
 	for _, r := range t.shards {
-		next := Route{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, WriteURL: t.Peers[r.Primary].WriteURL, mirrored: len(r.Mirrors) > 0}
-		for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Mirrors) {
+		next := Route{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, WriteURL: t.Peers[r.Primary].WriteURL, cached: len(r.Caches) > 0}
+		for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Caches) {
 			if n := byID[id]; n != nil && !slices.Contains(next.Holders, n) {
 				next.Holders = append(next.Holders, n)
 			}

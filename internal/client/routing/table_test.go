@@ -83,7 +83,7 @@ func TestAMapCannotGrowWithoutBound(t *testing.T) {
 		crowd[i].ID = wire.Node(i + 1)
 	}
 	for name, m := range map[string]wire.Map{
-		"holders": {Routes: []wire.Route{{Mirrors: make([]wire.Peer, maxHolders+1)}}},
+		"holders": {Routes: []wire.Route{{Caches: make([]wire.Peer, maxHolders+1)}}},
 		"nodes":   {Routes: []wire.Route{{}}, Peers: crowd},
 	} {
 		if _, err := buildTable(nil, &m, new(remote.Directory)); err == nil {

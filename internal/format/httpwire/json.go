@@ -101,7 +101,7 @@ type RouteJSON struct {
 	Hi      Hex         `json:"hi_hex"`
 	Primary wire.Peer   `json:"primary"`
 	Members []wire.Peer `json:"members"`
-	Mirrors []wire.Peer `json:"mirrors,omitempty"`
+	Caches  []wire.Peer `json:"mirrors,omitempty"` // The API keeps their earlier name.
 }
 
 // MapJSON is a Map.

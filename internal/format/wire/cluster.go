@@ -179,7 +179,8 @@ type ShardState struct {
 
 	Members  []Peer // they attest; Members[0] is the preferred primary
 	Learners []Peer // they follow, and may replace a member once they hold the cut
-	Mirrors  []Peer // they follow and serve reads
+	// Caches serve reads from pages that they fetch, and hold nothing. Before format 6 they were mirrors, which followed.
+	Caches []Peer
 	// Leaving are former holders. They keep their data and serve the epochs
 	// they have, until R12 is met and those epochs have left the window.
 	Leaving []Peer
@@ -232,7 +233,7 @@ func (s *ShardState) WalkStored(c *codec.C) {
 	codec.Uint(c, &s.Generation)
 	codec.Uint(c, &s.Primary)
 	codec.Uint(c, &s.PrimaryBoot)
-	for _, peers := range []*[]Peer{&s.Members, &s.Learners, &s.Mirrors, &s.Leaving} {
+	for _, peers := range []*[]Peer{&s.Members, &s.Learners, &s.Caches, &s.Leaving} {
 		codec.Each(c, peers, codec.Uint[Peer])
 	}
 	codec.Uint(c, &s.SplitTo)
@@ -252,13 +253,18 @@ func (s *ShardState) Covers(key []byte) bool {
 
 // Follows reports whether p must keep up with the shard's batches.
 func (s *ShardState) Follows(p Peer) bool {
-	return slices.Contains(s.Members, p) || slices.Contains(s.Learners, p) || slices.Contains(s.Mirrors, p)
+	return slices.Contains(s.Members, p) || slices.Contains(s.Learners, p)
 }
 
 // Followers returns every node that must keep up with the shard's batches.
-func (s *ShardState) Followers() []Peer { return slices.Concat(s.Members, s.Learners, s.Mirrors) }
+func (s *ShardState) Followers() []Peer { return slices.Concat(s.Members, s.Learners) }
 
-// Scaling says when shards split, move and get mirrors. A zero stands for the
+// Route returns what clients are told of the shard.
+func (s *ShardState) Route() Route {
+	return Route{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Primary: s.Primary, Members: s.Members, Caches: s.Caches}
+}
+
+// Scaling says when shards split, move and get caches. A zero stands for the
 // planner's default.
 type Scaling struct {
 	// MaxShards stops splits before the opening key runs out of shard numbers.
@@ -266,7 +272,7 @@ type Scaling struct {
 	// SplitWrites is the writes a second at which a shard splits.
 	SplitWrites int `json:"split_writes,omitempty"`
 	// MirrorReads is the reads a second, for each core of a shard's holders, beyond
-	// which it gets mirrors.
+	// which it gets caches.
 	MirrorReads int `json:"mirror_reads,omitempty"`
 	// ReplaceAfter is how long a node is down before it is given up, and learners take its seats.
 	ReplaceAfter time.Duration `json:"replace_after_ns,omitempty"`

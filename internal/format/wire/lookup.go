@@ -131,7 +131,7 @@ type Route struct {
 	Lo, Hi  []byte
 	Primary Peer
 	Members []Peer
-	Mirrors []Peer
+	Caches  []Peer
 }
 
 // Walk implements codec.Walker.
@@ -141,7 +141,7 @@ func (r *Route) Walk(c *codec.C) {
 	c.Bytes(&r.Hi)
 	codec.Uint(c, &r.Primary)
 	codec.Each(c, &r.Members, codec.Uint[Peer])
-	codec.Each(c, &r.Mirrors, codec.Uint[Peer])
+	codec.Each(c, &r.Caches, codec.Uint[Peer])
 }
 
 // A Map holds the routes and peers that changed after the version asked for.

@@ -80,13 +80,14 @@ type Notice struct {
 	Standby bool
 	// JudgedLag is that of the Settings, with the interim seals of that time added.
 	JudgedLag uint64
-	// Shards are all that list the node as a member, learner, mirror or leaving,
+	// Shards are all that list the node as a member, learner or leaving,
 	// in ascending order, as they were when the epoch was sealed or with later grants.
 	Shards     []SealedShard
-	Lineage    Lineage    // of Shards
-	Peers      []PeerInfo // the other nodes that Shards name, and the current sealers
-	Pins       []uint64   // epochs to keep provable beyond the window
-	MapVersion uint64     // rises when a range, holder, primary or address changes
+	Cached     []SealedShard // those that list it as a cache, likewise; they are not signed
+	Lineage    Lineage       // of Shards
+	Peers      []PeerInfo    // the other nodes that Shards and Cached name, and the current sealers
+	Pins       []uint64      // epochs to keep provable beyond the window
+	MapVersion uint64        // rises when a range, holder, primary or address changes
 	// Revoked is the list of revocations from index RevokedFrom on, which is at
 	// most what this boot last gave as Report.Revocations.
 	RevokedFrom uint64
@@ -108,6 +109,7 @@ func (n *Notice) Walk(c *codec.C) {
 		c.Bytes(&n.Statement)
 		codec.Uint(c, &n.Beat)
 		codec.Hashes(c, &n.Branches)
+		codec.List(c, &n.Cached)
 	}
 	codec.Int(c, &n.Age)
 	c.Bool(&n.Interim)
@@ -198,13 +200,13 @@ func (n *Notice) WindowStart(s *Settings) uint64 {
 	return n.Epoch - min(n.Epoch, s.WindowEpochs+n.WindowInterims)
 }
 
-// An Assignment tells a node of primaries and mirrors granted between two seals. A node
+// An Assignment tells a node of primaries and caches granted between two seals. A node
 // that is not at Epoch ignores it, and learns of them from a later Notice.
 type Assignment struct {
 	Epoch      uint64 // the newest epoch sealed when the grants were made
 	Shards     []ShardState
 	MapVersion uint64
-	Peers      []PeerInfo // the holders of those of Shards that have mirrors
+	Peers      []PeerInfo // the holders and caches of those of Shards that have caches
 }
 
 // Walk implements codec.Walker.

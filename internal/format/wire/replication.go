@@ -100,7 +100,7 @@ func (p *Pulse) Walk(c *codec.C) {
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has
-// none if its sender read it from a WAL, or if its receiver is a mirror.
+// none if its sender read it from a WAL.
 type ProvenBatch struct {
 	Raw     []byte
 	Proofs  PackedProofs

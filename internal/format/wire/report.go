@@ -68,7 +68,7 @@ type Report struct {
 	Stalled []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
 	Lags    []Lag    // one for each of Unready
 	Loads   []Load   // the shards that it is a member of, or that were read
-	Gaps    []Gap    // of the shards that it holds, except as a mirror
+	Gaps    []Gap    // of the shards that it holds
 }
 
 // NoEpoch stands in Report.Epoch for a boot that has had no Notice.

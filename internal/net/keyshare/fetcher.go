@@ -40,9 +40,8 @@ type Fetcher struct {
 	log  *slog.Logger
 
 	mu       sync.Mutex
-	sealers  []wire.PeerInfo   // this process too, if it is one
-	notice   *wire.Notice      // the newest, which names the holders of this node's shards
-	granted  []wire.ShardState // the shards that have gained mirrors since
+	sealers  []wire.PeerInfo // this process too, if it is one
+	notice   *wire.Notice    // the newest, which names the holders of this node's shards
 	failedAt map[wire.Peer]time.Time
 
 	backoff   time.Duration
@@ -94,21 +93,7 @@ func (f *Fetcher) Notice(m *wire.Notice) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if m.Epoch >= f.notice.Epoch {
-		if m.Epoch > f.notice.Epoch {
-			f.granted = nil
-		}
 		f.notice = m
-	}
-}
-
-// Assignment is Notice for the mirrors that are granted between two seals.
-func (f *Fetcher) Assignment(m *wire.Assignment) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, s := range m.Shards {
-		if m.Epoch == f.notice.Epoch && len(s.Mirrors) > 0 && !slices.ContainsFunc(f.granted, func(g wire.ShardState) bool { return g.Shard == s.Shard }) {
-			f.granted = append(f.granted, s)
-		}
 	}
 }
 
@@ -130,32 +115,24 @@ func (f *Fetcher) Piece(shard uint32, offset uint64) (piece []byte, err error) {
 }
 
 // around returns the other followers of one of this node's shards: those to ask
-// before the sealers, and those to ask after. A mirror asks members last, since they are overrun.
+// before the sealers, and those to ask after.
 func (f *Fetcher) around(shard uint32) (before, after []wire.Peer) {
 	state := f.followed(shard)
 	if state == nil {
 		return nil, nil
 	}
-	peers, last := state.Followers(), []wire.Peer(nil)
-	if slices.Contains(state.Mirrors, f.self) {
-		peers, last = slices.Clone(state.Mirrors), state.Members
-	}
+	peers := state.Followers()
 	slices.SortFunc(peers, func(a, b wire.Peer) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
 	self := slices.Index(peers, f.self)
 	parent := max(0, self-1) / fanOut
 	peers[0], peers[parent] = peers[parent], peers[0]
-	return peers[:self], append(peers[self+1:], last...)
+	return peers[:self], peers[self+1:]
 }
 
 // followed returns the state of a shard that this node follows, or nil.
 func (f *Fetcher) followed(shard uint32) *wire.ShardState {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for i := range f.granted {
-		if s := &f.granted[i]; s.Shard == shard && s.Follows(f.self) {
-			return s
-		}
-	}
 	for i := range f.notice.Shards {
 		if s := &f.notice.Shards[i].ShardState; s.Shard == shard && s.Follows(f.self) {
 			return s

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// nodeTurns is for a node, whose largest crowd is a hot shard's new mirrors.
+	// nodeTurns is for a node, whose largest crowd is a hot shard's new caches.
 	// Each handshake then waits behind the readers, and one at a time would take seconds.
 	nodeTurns = 64
 	// sealerHint is the server name that sealers ask for. It proves nothing and

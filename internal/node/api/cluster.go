@@ -27,7 +27,7 @@ func (s *Server) shardMap(x *exchange) error {
 	}
 	reply := httpwire.MapJSON{Version: m.Version, Routes: make([]httpwire.RouteJSON, len(m.Routes)), Nodes: []httpwire.Node{}, Sealers: []httpwire.Node{}}
 	for i, r := range m.Routes {
-		reply.Routes[i] = httpwire.RouteJSON{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, Primary: r.Primary, Members: r.Members, Mirrors: r.Mirrors}
+		reply.Routes[i] = httpwire.RouteJSON{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, Primary: r.Primary, Members: r.Members, Caches: r.Caches}
 	}
 	for _, p := range m.Peers {
 		if p.ID.IsSealer() {

@@ -36,7 +36,7 @@ type Work[T any] interface {
 type Need uint8
 
 // The needs, from the least urgent. A seal needs two of a shard's replicas. The third's work is spare, as are
-// a mirror's and a replay. Commit batches go ahead of both, since an epoch's readers and answers wait for them.
+// a replay. Commit batches go ahead of both, since an epoch's readers and answers wait for them.
 const (
 	Spare Need = iota
 	ForSeal

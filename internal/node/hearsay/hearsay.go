@@ -109,7 +109,7 @@ func (r *Record) newest(notices []*wire.Notice) map[uint32]word {
 	return words
 }
 
-// keeps reports whether the node holds a shard for good. A mirror comes and goes.
+// keeps reports whether the node holds a shard. A notice from before format 6 may list it as a mirror.
 func (r *Record) keeps(s *wire.SealedShard) bool {
 	return slices.Contains(s.Members, r.self) || slices.Contains(s.Learners, r.self) || slices.Contains(s.Leaving, r.self)
 }

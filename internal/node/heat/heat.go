@@ -1,5 +1,5 @@
 // Package heat tells the sealers of hot shards between the reports of each epoch, so
-// that mirrors come at once.
+// that caches come at once.
 //
 // A [Gauge] belongs to the node's loop.
 package heat
@@ -59,13 +59,13 @@ type Gauge struct {
 	at    time.Duration
 	taken uint64             // the writes that the node had taken by then
 	epoch map[uint32]uint64  // reads by shard since the last report of health
-	rates map[uint32]float64 // reads a second of the shards that are hot or have mirrors
+	rates map[uint32]float64 // reads a second of the shards that are hot or have caches
 
 	// The writes that came in batches, in this epoch and the last. They come in bursts.
 	followed, followedBefore uint64
 
 	held       bool // reads were held back before the last pulse
-	overrun    []*shards.Shard
+	overrun    []uint32
 	quietUntil time.Duration // when an overrun may next be logged
 }
 
@@ -79,6 +79,9 @@ func (h *Gauge) Held() bool { return h.held }
 
 // Overrun reports whether the readers of some shard kept the node from its work at the last pulse.
 func (h *Gauge) Overrun() bool { return len(h.overrun) > 0 }
+
+// Any reports whether some shard was much read at the last pulse.
+func (h *Gauge) Any() bool { return len(h.rates) > 0 }
 
 // Follow counts writes that have come in another primary's batch.
 func (h *Gauge) Follow(writes int) { h.followed += uint64(writes) }
@@ -112,7 +115,7 @@ func (h *Gauge) Pulse(taken uint64) (measured bool) {
 		if h.reads.Hot(shard) {
 			hotReads += float64(count)
 		}
-		if s := h.shards.Get(shard); s != nil && (h.reads.Hot(shard) || len(s.State().Mirrors) > 0) {
+		if s := h.shards.Get(shard); h.reads.Hot(shard) || s != nil && len(s.State().Caches) > 0 {
 			rates[shard] = float64(count) / elapsed.Seconds()
 		}
 	}
@@ -120,7 +123,7 @@ func (h *Gauge) Pulse(taken uint64) (measured bool) {
 	if h.crowded != nil {
 		h.held, crowded = h.crowded()
 	}
-	// Mirrors relieve a node only of shards that make most of its work. Being
+	// Caches relieve a node only of shards that make most of its work. Being
 	// held back may keep their reads below the node's writes.
 	overrun, busy := crowded && 2*hotReads > work || len(h.overrun) > 0 && h.held, 0.0
 	if h.busy != nil && len(rates) > 0 {
@@ -138,12 +141,12 @@ func (h *Gauge) Pulse(taken uint64) (measured bool) {
 		}
 		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), BusyPercent: uint8(100 * busy)}
 		if report.Overrun = overrun && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
-			h.overrun = append(h.overrun, h.shards.Get(number))
+			h.overrun = append(h.overrun, number)
 		}
 		r.Heat = append(r.Heat, report)
 	}
 	if len(h.overrun) > before && now >= h.quietUntil {
-		h.env.Log().Info("a shard's reads overrun the node", "shard", h.overrun[0].Shard(), "reads_per_s", int(rates[h.overrun[0].Shard()]))
+		h.env.Log().Info("a shard's reads overrun the node", "shard", h.overrun[0], "reads_per_s", int(rates[h.overrun[0]]))
 		h.quietUntil = now + overrunLogGap
 	}
 	h.fillValues()

@@ -73,7 +73,7 @@ func (s *Service) Review() {
 func (s *Service) Retired(sh *shards.Shard, r *replica.Retirement, upper *shards.Shard) {
 	if r.Edits[0].Note == nil {
 		Owe(sh)
-	} else if !sh.Mirrored() {
+	} else {
 		s.pool.Add(r)
 	}
 	if upper != nil {

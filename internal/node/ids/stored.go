@@ -30,7 +30,7 @@ func Owe(sh *shards.Shard) { stateOf(sh).debt = debt{owed: true} }
 func (s *Service) payDebts() {
 	for _, sh := range s.shards.Routes() {
 		d := &stateOf(sh).debt
-		if !d.owed || !sh.Ready() || sh.Mirrored() || !sh.Follows() {
+		if !d.owed || !sh.Ready() || !sh.Follows() {
 			continue
 		}
 		if d.through == nil {

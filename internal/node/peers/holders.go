@@ -48,12 +48,12 @@ func (ps *Set) Vital(s *shards.Shard) bool {
 			able++
 		}
 	}
-	return able < 2 && s.Follows() && !s.Mirrored()
+	return able < 2 && s.Follows()
 }
 
 // Sources lists the nodes to repair a shard from, best first: those known to
 // hold it, and among them backups before the primary, which is busier. A replica that is only behind
-// turns to learners and mirrors after the members, since a new copy cannot tell what has changed.
+// turns to learners after the members, since a new copy cannot tell what has changed.
 func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
 	state := s.State()
 	var best, primary, copies, rest, stuck []wire.Peer
@@ -64,7 +64,7 @@ func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
 			if p.Pulse.Stuck && p.Unheard(ps.env.Now()) < liveness.Silence {
 				stuck = append(stuck, id)
 			}
-		// A new mirror has had no pulse yet, and takes the members to be well.
+		// A new learner has had no pulse yet, and takes the members to be well.
 		case !ps.Able(id, s.Shard()) && (p == nil || p.Pulse.Boot != 0 || !slices.Contains(state.Members, id)):
 			rest = append(rest, id)
 		case id == state.Primary:
@@ -75,7 +75,7 @@ func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
 			best = append(best, id)
 		}
 	}
-	// Nodes that copy one shard at the same time, as new mirrors do, share its holders.
+	// Nodes that copy one shard at the same time share its holders.
 	first := ps.session.Self().Number() % max(1, len(best))
 	for _, id := range slices.Concat(best[first:], best[:first], primary, copies, rest) {
 		source := recovery.Source{ID: id}
@@ -96,38 +96,6 @@ func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
 // CopyStalled reports whether this node has nobody to copy s from, or has just failed to.
 func (ps *Set) CopyStalled(s *shards.Shard) bool {
 	return s.FailedSince(ps.env.Now()-ps.session.Interval()) || len(ps.Sources(s)) == 0
-}
-
-// A primary that sent its batches to every mirror would spend its core on that, so it
-// sends to one mirror of each groupMirrors, which passes them on.
-const groupMirrors = 8
-
-// Feeder returns the node that should send id the batches of a shard.
-func Feeder(state *wire.ShardState, id wire.Peer) wire.Peer {
-	if i := slices.Index(state.Mirrors, id); i > 0 && i%groupMirrors > 0 {
-		return state.Mirrors[i-i%groupMirrors]
-	}
-	return state.Primary
-}
-
-// neighbours reports whether two followers of a shard have anything to tell each other.
-func neighbours(state *wire.ShardState, a, b wire.Peer) bool {
-	return !slices.Contains(state.Mirrors, a) || !slices.Contains(state.Mirrors, b) || Feeder(state, a) == b || Feeder(state, b) == a
-}
-
-// LiveFeeder returns the node from which this one gets a shard's batches. A mirror
-// that is cut off from its feeder turns to a member that it can reach.
-func (ps *Set) LiveFeeder(state *wire.ShardState) wire.Peer {
-	usual := Feeder(state, ps.session.Self())
-	if !slices.Contains(state.Mirrors, ps.session.Self()) {
-		return usual
-	}
-	for _, id := range slices.Concat([]wire.Peer{usual, state.Primary}, state.Members) {
-		if p := ps.byID[id]; p != nil && !ps.Silent(p) {
-			return id
-		}
-	}
-	return usual
 }
 
 // MayNeedMend reports whether s lacks the sealed cut here or has yet to check it, and is not known to have it on both

@@ -100,9 +100,6 @@ func (ps *Set) Meet() {
 			continue
 		}
 		for _, id := range s.State().Followers() {
-			if !neighbours(s.State(), ps.session.Self(), id) {
-				continue
-			}
 			if met[id] = ps.byID[id]; met[id] == nil {
 				met[id] = &Peer{Peer: liveness.Meet(ps.env.Now()), ID: id}
 			}

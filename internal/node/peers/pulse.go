@@ -72,7 +72,7 @@ func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
 		if !s.Listed() {
 			continue
 		}
-		unready, leads := !s.Ready() || s.Abdicated() || declines(s), s.State().Primary == ps.session.Self() || s.Mirrored()
+		unready, leads := !s.Ready() || s.Abdicated() || declines(s), s.State().Primary == ps.session.Self()
 		unchecked := s.Unchecked()
 		if !unready && !unchecked && ps.busy {
 			continue

@@ -65,7 +65,7 @@ func NewComputer(c ComputerConfig) *Computer {
 }
 
 // TakesLong reports whether s is about to split or merge, for which it may have to fetch a slice of the
-// opening key too, or is a mirror or a learner that starts from nothing.
+// opening key too, or is a learner that starts from nothing.
 func (c *Computer) TakesLong(s *shards.Shard) bool {
 	_, batches := s.Uncomputed()
 	return len(batches) > 0 && (reshapes(batches[0]) || s.Follows() && !s.Member() && (!s.Active() || c.keepsTerms(s) && !s.Prover.Ready(true)))

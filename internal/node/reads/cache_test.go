@@ -5,7 +5,7 @@ import "testing"
 // A simulation repeats only if no map's order decides what a cache keeps.
 func TestACacheGivesUpWhatCameFirstAndWasNotUsedSince(t *testing.T) {
 	const room = 100
-	c := newCache[int, int](room)
+	c := newLRU[int, int](room)
 	for key := range room {
 		c.put(key, key, 1)
 	}

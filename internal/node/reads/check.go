@@ -45,6 +45,9 @@ func (s *Service) checked(v *view, state *epochState, wanted int) bool {
 				states = append(states, commitment.State{Prover: prover, Seq: c.seq, Data: c.data})
 			}
 		}
+		for _, c := range state.cached {
+			tops = append(tops, commitment.SealedTop{Shard: c.Shard, Lo: c.Lo, Hi: c.Hi, Data: c.Data, Opening: c.Top})
+		}
 		topsErr, termsErr := s.checkSealedTops(state.root, tops, states)
 		state.tops.failed.Store(topsErr != nil)
 		state.tops.passed.Store(topsErr == nil)

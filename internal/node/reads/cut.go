@@ -205,7 +205,7 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	}
 	s.keepRoot(root)
 	sealed := &reply.Shards[0]
-	c := &cut{former: slices.Concat(sealed.Members, sealed.Leaving, sealed.Learners, sealed.Mirrors)}
+	c := &cut{former: slices.Concat(sealed.Members, sealed.Leaving, sealed.Learners)}
 	c.fill(rangeOf(&sealed.ShardState), epoch, sealed, v.holdingOf(sealed.Shard))
 	return c, nil
 }

@@ -309,7 +309,11 @@ func (s *Service) Address(p wire.Peer) (httpwire.Node, bool) {
 // holders are known only for the node's own shards.
 func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 	v := s.view.Load()
-	if h := v.holding(key); h != nil && !s.behind(v) {
+	if cached := s.cfg.Cache.ShardOf(key); cached != nil && !s.behind(v) {
+		route = cached.Route
+		route.Caches = nil // What this cache cannot answer, no other can.
+		return route, nil
+	} else if h := v.holding(key); h != nil && !s.behind(v) {
 		holders := h.holders.Load()
 		return holders.Route, holders.leaving
 	}
@@ -322,13 +326,13 @@ func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 
 // elsewhere returns a refusal that names other nodes to ask about key: those
 // that held it at the epoch asked for, then those that do now. The primary comes first, because only
-// it keeps a cold shard's opening terms ready. A shard with mirrors is hot, so
+// it keeps a cold shard's opening terms ready. A shard with caches is hot, so
 // its readers are spread.
 func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
 	route, leaving := s.route(key)
-	peers := slices.Concat(route.Members, route.Mirrors)
+	peers := slices.Concat(route.Members, route.Caches)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	if i := slices.Index(peers, route.Primary); i > 0 && len(route.Mirrors) == 0 {
+	if i := slices.Index(peers, route.Primary); i > 0 && len(route.Caches) == 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
 	first := min(len(former), maxSuggestions/2)

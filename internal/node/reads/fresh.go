@@ -115,7 +115,10 @@ func (s *Service) late(v *view, key []byte) bool {
 		return false
 	}
 	h := v.holding(key)
-	return h != nil && h.lastHeld.Load() == v.epoch && s.newestVersion(v, h) == nil && s.provable(v, v.epoch-1) == nil
+	if h == nil {
+		return s.cacheLags(v, key)
+	}
+	return h.lastHeld.Load() == v.epoch && s.newestVersion(v, h) == nil && s.provable(v, v.epoch-1) == nil
 }
 
 func futureEpoch(epoch uint64) error {

@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -33,7 +32,9 @@ func (h *holding) isHot() bool { return h != nil && h.warmth.Load() != nil }
 func (s *Service) Stretch(extraBytes int64) { s.heat.extraBytes.Store(extraBytes) }
 
 // Hot reports whether a shard was hot at the last TakeReadCounts.
-func (s *Service) Hot(shard uint32) bool { return s.view.Load().holdingOf(shard).isHot() }
+func (s *Service) Hot(shard uint32) bool {
+	return s.view.Load().holdingOf(shard).isHot() || s.cachedShard(shard) != nil
+}
 
 // TakeReadCounts returns, for each shard that was read, how many reads it has had
 // in the time since the last call, and decides which are hot. Calls must not overlap.
@@ -44,14 +45,17 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 			counts[h.shard], all, h.reported = total-h.reported, all+total-h.reported, total
 		}
 	}
+	for _, cached := range s.cfg.Cache.Shards() {
+		if count := cached.Reads.Swap(0); count > 0 {
+			counts[cached.Shard], all = count, all+count
+		}
+	}
 	var extraBytes int64
 	for _, h := range holdings {
 		count := counts[h.shard]
 		rate := float64(count) / elapsed.Seconds()
 		// A shard whose readers are held back stays hot however few get through.
 		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.isHot() && (s.heat.kept || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
-		// Many mirrors each get few reads, but all of them for the same few pages.
-		hot = hot || slices.Contains(h.holders.Load().Mirrors, s.cfg.Self)
 		if !hot {
 			h.warmth.Store(nil)
 		} else if extraBytes = s.heat.extraBytes.Load(); !h.isHot() {

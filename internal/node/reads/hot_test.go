@@ -134,16 +134,6 @@ func TestWhichShardsAreHot(t *testing.T) {
 	}
 }
 
-func TestAShardIsHotOnItsMirrorAtAnyRate(t *testing.T) {
-	c := readstest.New(t, readstest.Options{Nodes: 1})
-	n := c.Nodes[0]
-	c.Tamper = func(notice *wire.Notice) { notice.Shards[0].Mirrors = []wire.Peer{n.ID} }
-	c.Seal(put("a", "one"))
-	if n.Reads.TakeReadCounts(time.Second); !n.Reads.Hot(0) || n.Reads.Hot(1) {
-		t.Errorf("the mirrored shard is hot: %v; another is: %v", n.Reads.Hot(0), n.Reads.Hot(1))
-	}
-}
-
 // A slot's later readers search the cached page, by eight bytes of each key where those differ.
 func TestACachedPageProvesWhatTheStoreDoes(t *testing.T) {
 	c, r := readstest.New(t, readstest.Options{Nodes: 1}), rand.New(rand.NewPCG(7, 8))

@@ -25,7 +25,7 @@ func TestReadsOfLargePagesShareTheirMemory(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := &Service{
-				lines: newLines(2, memoryBytes), pages: newCache[scheme.Scalar, *keptPage](memoryBytes / 4),
+				lines: newLines(2, memoryBytes), pages: newLRU[scheme.Scalar, *keptPage](memoryBytes / 4),
 				large: largePages{limitBytes: memoryBytes, room: semaphore.NewWeighted(memoryBytes)},
 			}
 			s.SetLargestPage(test.pageBytes)

@@ -42,13 +42,17 @@ type wantedSlot struct {
 	shown   lowerOpening
 	err     error
 
+	cached cachedKey // instead of all the above, for a key of a cached shard
+
 	whole  proof.Opening
 	points [scheme.MaxLevels]proof.Point // the memory of whole.A
 }
 
 func (w *wantedSlot) name() slotName { return slotName{w.shard, w.slot, w.seq} }
 
-func (w *wantedSlot) isDue() bool { return w.err == nil && w.readers == 0 && !w.state.Bare() }
+func (w *wantedSlot) isDue() bool {
+	return w.err == nil && w.cached.cut == nil && w.readers == 0 && !w.state.Bare()
+}
 
 // opened returns what shows a page in w's slot under the root.
 func (s *Service) opened(w *wantedSlot, p *page.Page, tree page.Tree) proof.Opened {

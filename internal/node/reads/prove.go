@@ -100,7 +100,13 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 	var queue *line.Line
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
-		if l.Err == nil {
+		if l.Err == nil && s.isCached(l.Epoch, l.Key) {
+			l.Err = s.lookInCache(b.waits, &w.cached, l.Epoch, l.Key)
+			if w.err = l.Err; l.Err == nil && queue == nil {
+				queue = s.lines.lineOf(nil)
+			}
+			continue
+		} else if l.Err == nil {
 			w.source, l.Err = s.sourceWithin(b.waits, l.Epoch, l.Key)
 		}
 		if w.err = l.Err; l.Err == nil {
@@ -112,6 +118,7 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 	if queue == nil {
 		return
 	}
+	s.awaitCache(wanted, lookups)
 	var t line.Permit
 	var takenBytes int64
 	if b.refusal == nil {
@@ -125,7 +132,10 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 		if l.Err != nil {
 			continue
 		}
-		if w.err != nil {
+		if w.cached.cut != nil {
+			l.Err = s.endCachedRead(b.waits, w.cached.cut, l.Key, w.err)
+			continue
+		} else if w.err != nil {
 			l.Found, l.Err = proving.Found{}, s.failedWithin(b.waits, w.source, l.Key, w.err)
 		}
 		if !isPutOff(l.Err) {
@@ -142,7 +152,7 @@ func (b *keyBatch) proveAll(t *line.Permit, lookups []proving.Lookup) {
 		s.openSlots(t, wanted, b.waits)
 	}
 	for i := range lookups {
-		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Line() != nil {
+		if w := &wanted[i]; w.err == nil && w.cached.cut == nil && b.refusal == nil && t.Line() != nil {
 			l := &stored[i]
 			l.Version, l.Key, l.NoDisk = w.state, lookups[i].Key, b.waits == noWait
 			s.addKept(l, w, &b.uppers[i])
@@ -177,6 +187,10 @@ func (b *keyBatch) prove(t *line.Permit, w *wantedSlot, stored *store.Lookup, l 
 		return b.refusal
 	}
 	s := b.service
+	if c := &w.cached; c.cut != nil {
+		l.Present, l.Value = c.Present, c.Value
+		return b.add(c.AppendProof(b.proofs, c.cut, l.Key, &w.whole, w.points[:0]))
+	}
 	if l.Present, l.Value = bytes.Equal(stored.Cell.Key, l.Key), stored.Value; l.Present && l.Value == nil {
 		if b.waits != anyWait {
 			return ErrAlone
@@ -189,21 +203,32 @@ func (b *keyBatch) prove(t *line.Permit, w *wantedSlot, stored *store.Lookup, l 
 	if sizeBytes := len(l.Value) + proving.PageProofBytes; len(b.proofs) == 0 && len(l.Value) > max(cap(b.proofs), proving.PageProofBytes) {
 		b.proofs = spare.Take(sizeBytes)
 	}
-	proofs := proof.AppendCell(b.proofs, &opened, stored.Index, stored.Cell, l.Key, l.Value)
+	if err = b.add(proof.AppendCell(b.proofs, &opened, stored.Index, stored.Cell, l.Key, l.Value)); err == nil {
+		s.weighPage(w, stored)
+	}
+	return err
+}
+
+// add takes the proofs with one more, unless that is refused.
+func (b *keyBatch) add(proofs []byte) error {
 	if b.admit != nil {
 		if b.refusal = b.admit(len(proofs) - len(b.proofs)); b.refusal != nil {
 			return b.refusal
 		}
 	}
 	b.proofs = proofs
-	s.proofs.Add(1)
-	s.weighPage(w, stored)
+	b.service.proofs.Add(1)
 	return nil
 }
 
 // Shard appends to dst the top opening of a shard at epoch. Two of them show
 // that the shard did not change.
 func (s *Service) Shard(dst []byte, epoch uint64, shard uint32) ([]byte, error) {
+	if cached := s.cachedShard(shard); cached != nil {
+		if cut, err := s.cachedCut(anyWait, epoch, cached.Lo); err == nil && cut.Shard == shard {
+			return proof.AppendShard(dst, cut.Top.A, cut.Top.B), nil
+		}
+	}
 	src, _, err := s.shardSource(epoch, shard, nil)
 	if err != nil {
 		return nil, err

@@ -76,7 +76,10 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 			state.cuts[at].attach(versions[i])
 		}
 	}
-	if s.awaited(v) {
+	for i := range n.Cached {
+		state.cached = append(state.cached, cachedCutOf(n.Epoch, &n.Cached[i]))
+	}
+	if s.awaited(v) || len(state.cached) > 0 {
 		s.checked(v, state, -1)
 	}
 	s.keepCopies(n, v)

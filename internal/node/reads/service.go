@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/cache"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/sched"
@@ -36,6 +37,7 @@ type Config struct {
 	Settings   wire.Settings
 	Store      *store.Store
 	Statements *statements.Holder
+	Cache      *cache.Cache // may be nil
 	// Dir is a folder of FS for what KeepPast stores.
 	FS  vfs.FS
 	Dir string
@@ -97,10 +99,11 @@ type Service struct {
 	heat      heat
 	openings  slotCache[opening]
 	uppers    slotCache[page.UpperNodes]
-	pages     *cache[scheme.Scalar, *keptPage] // by digest
-	oldCuts   *cache[cutName, *cut]
-	oldRoots  *cache[uint64, *Root]
+	pages     *lru[scheme.Scalar, *keptPage] // by digest
+	oldCuts   *lru[cutName, *cut]
+	oldRoots  *lru[uint64, *Root]
 	listed    listing
+	fetched   fetchedCuts
 
 	provenBefore uint64 // the proofs as of the last Publish
 
@@ -139,9 +142,9 @@ func New(cfg Config) (*Service, error) {
 		large:     largePages{limitBytes: cfg.MemoryBytes, room: semaphore.NewWeighted(cfg.MemoryBytes)},
 		openings:  slotCache[opening]{limitBytes: cfg.MemoryBytes / 16 * openingsShare},
 		uppers:    slotCache[page.UpperNodes]{limitBytes: cfg.MemoryBytes / 16 * upperNodesShare},
-		pages:     newCache[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),
-		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
-		oldRoots:  newCache[uint64, *Root](oldRootsBytes),
+		pages:     newLRU[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),
+		oldCuts:   newLRU[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
+		oldRoots:  newLRU[uint64, *Root](oldRootsBytes),
 	}
 	s.key.Store(key)
 	s.view.Store(&view{published: cfg.Now(), replaced: make(chan struct{})})

@@ -139,7 +139,7 @@ type holders struct {
 // learn keeps the holders of the newest generation that it is shown.
 func (h *holding) learn(state *wire.ShardState, self wire.Peer) {
 	next := &holders{
-		Route:      wire.Route{Shard: state.Shard, Primary: state.Primary, Members: state.Members, Mirrors: state.Mirrors},
+		Route:      wire.Route{Shard: state.Shard, Primary: state.Primary, Members: state.Members, Caches: state.Caches},
 		generation: state.Generation, leaving: state.Leaving,
 		member: slices.Contains(state.Members, self), follower: state.Follows(self),
 	}

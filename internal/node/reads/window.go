@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/node/cache"
 )
 
 // This file remembers the window (R16) in little memory. Only the last few
@@ -27,6 +28,8 @@ type epochState struct {
 	layout layout
 	cuts   []cut  // one for each span
 	packed []byte // for each span: seq, then data, B and the A's
+	// cached has the cuts of the shards that the node cached then.
+	cached []cache.Cut
 }
 
 const wholePointBytes, compressedPointBytes = bn254.SizeOfG1AffineUncompressed, bn254.SizeOfG1AffineCompressed
@@ -64,7 +67,7 @@ func (s *Service) pack(state *epochState) *epochState {
 			add(&c.top.A[j])
 		}
 	}
-	return &epochState{root: state.root, tops: state.tops, layout: state.layout, packed: packed}
+	return &epochState{root: state.root, tops: state.tops, layout: state.layout, packed: packed, cached: state.cached}
 }
 
 // AtHand reports whether a read of key at epoch will probably be quick: whether it needs
@@ -72,7 +75,7 @@ func (s *Service) pack(state *epochState) *epochState {
 func (s *Service) AtHand(epoch uint64, key []byte) bool {
 	state, i := s.view.Load().spanOf(epoch, key)
 	if i < 0 {
-		return false
+		return s.cachedAtHand(epoch, key)
 	}
 	prover := s.cfg.Replica(state.layout[i].shard)
 	return prover != nil && prover.Holds(state.seqOf(i))
@@ -132,7 +135,7 @@ func (s *Service) remember(v *view, earlier []*epochState, newest *epochState) {
 			if state.cuts != nil {
 				state = s.pack(state)
 			}
-			size := len(state.packed) + len(state.root.Signed) + rootOverheadBytes
+			size := len(state.packed) + len(state.root.Signed) + rootOverheadBytes + cutBytes*len(state.cached)
 			if after := v.epochs[len(v.epochs)-1].layout; len(state.layout) > 0 && (len(after) == 0 || &after[0] != &state.layout[0]) {
 				size += len(state.layout) * spanOverheadBytes
 			}

@@ -58,8 +58,8 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 }
 
 func (m *Manager) newAttempt(c *Copy) *attempt {
-	a := &attempt{copy: c, state: *c.State(), chore: c.chore, empty: c.state == Absent, stages: c.start, oldestID: m.host.OldestID()}
-	a.patient = !quick(c) && !c.repair.vital && !m.mirrors(c)
+	a := &attempt{copy: c, state: *c.State(), chore: c.chore, empty: c.state == Absent, oldestID: m.host.OldestID()}
+	a.patient = !quick(c) && !c.repair.vital
 	if c.Active() || c.state == Replaying {
 		a.slice = c.slice
 	}
@@ -105,7 +105,6 @@ func (m *Manager) finishAttempt(a *attempt, err error) {
 		}
 	}
 	c.chore, c.repair = idle, repairPlan{}
-	a.stages.end("flush")
 	switch a.chore {
 	case loading:
 		m.finishLoad(a, err)

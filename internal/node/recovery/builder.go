@@ -3,7 +3,6 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -65,7 +64,6 @@ type attempt struct {
 	mayGoOn     *atomic.Bool
 	reservation Reservation
 	slice       *commitment.Slice
-	stages      *stages
 	beside      int  // other repairs
 	patient     bool // no reader or writer waits for it
 	// oldestID is the oldest epoch that a request id may still name.
@@ -105,7 +103,6 @@ func (b *Builder) inTurn(a *attempt) func(piece func()) {
 func (b *Builder) build(attempts []*attempt) error {
 	var founded []store.VersionEdit
 	for _, a := range attempts {
-		a.stages.end("wait")
 		a.storedSeq, a.stored = b.Store.StoredSeq(a.state.Shard)
 		switch {
 		case a.chore == loading:
@@ -189,12 +186,10 @@ func (b *Builder) repair(a *attempt) error {
 	}
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
-		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside, Patient: a.stillPatient, InTurn: b.inTurn(a), Fits: a.reservation.Fits, Sound: a.sound,
+		Meta:   codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
+		Beside: a.beside, Patient: a.stillPatient, InTurn: b.inTurn(a), Fits: a.reservation.Fits, Sound: a.sound,
 	}
-	if !slices.Contains(state.Mirrors, b.Self) {
-		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources, a.stillPatient) }
-	}
+	target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources, a.stillPatient) }
 	run := func(call repair.Call) error {
 		version, err := repair.Run(b.Store, target, b.checker(a, state), call)
 		if err == nil {
@@ -313,16 +308,8 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 // supply returns where a replica that has nothing of its shard gets whole pages,
 // and nil for any other.
 func (b *Builder) supply(a *attempt, source wire.Peer) repair.Supply {
-	switch mirrors := a.state.Mirrors; {
-	case !a.empty:
+	if !a.empty {
 		return nil
-	case len(mirrors) > 1 && slices.Contains(mirrors, b.Self):
-		// Every mirror waits for the slowest holder, and the primary has the writes to take.
-		holders := slices.Clone(a.state.Members)
-		if i := slices.Index(holders, a.state.Primary); i >= 0 {
-			holders = append(slices.Delete(holders, i, i+1), a.state.Primary)
-		}
-		return b.Relay.Supply(b.Self, holders, mirrors)
 	}
 	return b.Relay.Supply(b.Self, []wire.Peer{source}, nil)
 }
@@ -331,7 +318,6 @@ func (b *Builder) supply(a *attempt, source wire.Peer) repair.Supply {
 func (b *Builder) fetchKey(a *attempt) (err error) {
 	if a.slice == nil {
 		a.slice, err = b.Keys.Slice(a.state.Shard)
-		a.stages.end("key")
 	}
 	return err
 }

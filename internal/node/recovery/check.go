@@ -73,7 +73,7 @@ func (m *Manager) turnOf(c *Copy) int {
 	switch {
 	case seat < 0:
 		return turnSpare + len(state.Members)
-	case len(state.Mirrors) > 0:
+	case len(state.Caches) > 0:
 		return turnHot
 	case state.Primary == m.config.Self:
 		return turnLed

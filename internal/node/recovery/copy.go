@@ -85,9 +85,8 @@ type Copy struct {
 	past     past
 	// pins has its cut at the pinned epochs for which that is known, or nil if it was made later.
 	pins        map[uint64]*pinnedCut
-	staleSince  uint64  // the epoch since which it has lacked the sealed cut, or zero
-	servesSince uint64  // the epoch since which it has served beside unread files, or zero
-	start       *stages // of a mirror that does not serve yet
+	staleSince  uint64 // the epoch since which it has lacked the sealed cut, or zero
+	servesSince uint64 // the epoch since which it has served beside unread files, or zero
 }
 
 // Is reports whether c is in the given state.
@@ -174,7 +173,6 @@ func (m *Manager) Advance(c *Copy) {
 // open follows when c has begun to serve.
 func (m *Manager) open(c *Copy) {
 	m.Unreplayed.Forget(c.Shard())
-	m.logStart(c)
 	m.host.Opened(c)
 }
 

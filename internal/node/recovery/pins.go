@@ -63,8 +63,8 @@ type pinWork struct {
 	mayCopy atomic.Bool
 }
 
-// keepsPins reports whether the node counts as a holder of the pins of c. A mirror comes and goes.
-func (m *Manager) keepsPins(c *Copy) bool { return c.listed && !m.mirrors(c) }
+// keepsPins reports whether the node counts as a holder of the pins of c.
+func (m *Manager) keepsPins(c *Copy) bool { return c.listed }
 
 // unplaced returns the pins at which the cut of c is not known.
 func (m *Manager) unplaced(c *Copy) []uint64 {

@@ -71,7 +71,7 @@ func (m *Manager) rank(c *Copy) int {
 		return 2 // They gather batches while they wait.
 	case slices.Index(c.State().Members, m.config.Self) == 0:
 		return 3 // A peer has to lead them meanwhile.
-	case c.state != Absent || m.mirrors(c):
+	case c.state != Absent:
 		return 4 // Catching up costs a tenth of a whole copy.
 	}
 	return 5
@@ -128,18 +128,6 @@ func (m *Manager) Review(c *Copy) {
 	}
 	m.queue.add(c, chore)
 	c.repair.vital = m.host.Vital(c)
-}
-
-// ReviewMirrors has new mirrors copy their shards at once, and so all the same cut.
-func (m *Manager) ReviewMirrors() {
-	for _, c := range m.copies {
-		if c.listed && m.mirrors(c) {
-			if c.start == nil && !c.Serves() {
-				c.start = newStages(m.env.Now)
-			}
-			m.Review(c)
-		}
-	}
 }
 
 // ahead reports whether c has a later cut than any notice on the node's disk or its peers' tells of.

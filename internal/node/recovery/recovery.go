@@ -221,6 +221,3 @@ func (m *Manager) Tick(room bool) []Job {
 	}
 	return append(m.tickPins(room), m.scrubber.tick(m.newestVersions)...)
 }
-
-// mirrors reports whether the node is a mirror of c.
-func (m *Manager) mirrors(c *Copy) bool { return slices.Contains(c.State().Mirrors, m.config.Self) }

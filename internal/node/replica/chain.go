@@ -10,7 +10,7 @@ import (
 // Receive takes a batch from a peer, or one replayed from the WAL, and reports
 // whether it was new.
 func (r *Replica) Receive(b *Batch) bool {
-	if b.from != 0 && (!r.Follows() || !slices.Contains(r.state.Members, b.from) && !r.passedOn(b)) {
+	if b.from != 0 && (!r.Follows() || !slices.Contains(r.state.Members, b.from)) {
 		return false
 	}
 	if r.linked && len(r.loose) == 0 && r.extends(b, r.Head()) {
@@ -34,11 +34,6 @@ func (r *Replica) Receive(b *Batch) bool {
 		r.relink()
 	}
 	return i < 0
-}
-
-// passedOn reports whether b came from one mirror to another. Neither attests.
-func (r *Replica) passedOn(b *Batch) bool {
-	return slices.Contains(r.state.Mirrors, r.self) && slices.Contains(r.state.Mirrors, b.from)
 }
 
 // Missing reports whether the replica holds batches beyond a gap.
@@ -87,7 +82,7 @@ func bySeq(b *Batch, seq uint64) int { return cmp.Compare(b.Seq, seq) }
 // extends reports whether b is the current primary's next batch after head.
 func (r *Replica) extends(b, head *Batch) bool {
 	return b.follows(head) && b.Body.Generation == r.state.Generation && b.Body.Commit() == nil &&
-		(b.from == 0 || b.from == r.state.Primary || r.passedOn(b)) && !r.ended(head) && r.fits(b)
+		(b.from == 0 || b.from == r.state.Primary) && !r.ended(head) && r.fits(b)
 }
 
 // ended reports whether the shard was absorbed, or head ended the current generation with a split or a merge.

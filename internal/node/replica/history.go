@@ -10,7 +10,7 @@ import (
 
 // This file has a backup see to it that every write under a kept prefix gets its version (H1, H4).
 //
-// A batch names the prefixes that it is applied with, so a replay, a mirror and a node without
+// A batch names the prefixes that it is applied with, so a replay and a node without
 // sealers need no list of their own. Only those who attest the batch compare it with the sealers'.
 
 var (

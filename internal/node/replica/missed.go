@@ -14,7 +14,7 @@ import (
 // Missed returns the first epoch at which the shard's cut may be a logged batch that is not
 // known to be sealed, and whether there is one. A repair would drop that batch.
 func (r *Replica) Missed() (epoch uint64, ok bool) {
-	if !r.known || r.base == nil || r.linked || slices.Contains(r.state.Mirrors, r.self) {
+	if !r.known || r.base == nil || r.linked {
 		return 0, false
 	}
 	head := r.Head()

@@ -70,8 +70,6 @@ type link struct {
 	outSize    int
 	refunds    owedRefunds
 	debt       pace.Debt
-	wantsFeed  []uint32      // the shards whose batches it last asked for, as a mirror
-	wantsUntil time.Duration // when that request lapses
 }
 
 var linkTo = peers.NewLocal[link]()
@@ -151,9 +149,9 @@ func (ls *Links) Checked(a *intake.Arrival) (followed, fresh bool) {
 	return true, fresh
 }
 
-// Delivering reports whether the feeder of a shard has, since the given time, sent batches from before an epoch.
+// Delivering reports whether the primary of a shard has, since the given time, sent batches from before an epoch.
 func (ls *Links) Delivering(state *wire.ShardState, since time.Duration, epoch uint64) bool {
-	p := ls.peers.Get(ls.peers.LiveFeeder(state))
+	p := ls.peers.Get(state.Primary)
 	return p != nil && linkTo(p).batchAt > since && linkTo(p).batchEpoch < epoch
 }
 

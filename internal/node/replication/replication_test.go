@@ -53,17 +53,17 @@ func (r *rig) receivers() (to []wire.Peer) {
 	return to
 }
 
-func TestAPrimaryFeedsOneMirrorOfAGroupUntilAnotherAsks(t *testing.T) {
+func TestAPrimarySendsItsBatchesToNoCache(t *testing.T) {
 	state := nodetest.State(0, nodetest.Self)
-	state.Mirrors = []wire.Peer{4, 5}
+	state.Caches = []wire.Peer{4, 5}
 	r := newRig(t, state)
 	r.links.Feed(r.shard, r.Close(r.shard, "k"))
-	if got, want := r.receivers(), []wire.Peer{2, 3, 4}; !slices.Equal(got, want) {
+	if got, want := r.receivers(), []wire.Peer{2, 3}; !slices.Equal(got, want) {
 		t.Errorf("the batch went to %v, want %v", got, want)
 	}
-	r.links.FeedMirror(5, &wire.WantFeed{Shards: []uint32{0}})
+	r.links.Receive(5, &wire.Replicate{Resends: []wire.Resend{{}}})
 	r.links.Receive(3, &wire.Replicate{Resends: []wire.Resend{{}}})
-	if got, want := r.receivers(), []wire.Peer{3, 5}; !slices.Equal(got, want) {
+	if got, want := r.receivers(), []wire.Peer{3}; !slices.Equal(got, want) {
 		t.Errorf("it went again to %v, want %v", got, want)
 	}
 }

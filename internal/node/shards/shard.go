@@ -39,9 +39,6 @@ func NewLocal[T any]() func(*Shard) *T {
 	return func(s *Shard) *T { return key.In(&s.locals) }
 }
 
-// Mirrored reports whether this node is a mirror of s.
-func (s *Shard) Mirrored() bool { return slices.Contains(s.State().Mirrors, s.self) }
-
 // Preferred reports whether this node is the member that should lead s, which must be listed.
 func (s *Shard) Preferred() bool { return s.State().Members[0] == s.self }
 

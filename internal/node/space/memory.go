@@ -75,10 +75,10 @@ func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
 		}
 	}
 	m.reads.SetLargestPage(pages.LargestBytes)
-	// The store keeps these shards' pages in memory. The preferred member is about to be handed its shard, and a mirror to be read.
+	// The store keeps these shards' pages in memory. The preferred member is about to be handed its shard.
 	m.store.Lead(func(shard uint32) bool {
 		s := m.shards.Get(shard)
-		return s != nil && (s.Leads() || s.Listed() && (s.Preferred() || s.Mirrored()))
+		return s != nil && (s.Leads() || s.Listed() && s.Preferred())
 	})
 	// A node with large values has few records, and the memory for batches is all that limits its rate.
 	allowance.Borrow(m.shares.Lent, m.store.Ample() && !m.Short())
@@ -103,4 +103,12 @@ func (m *Memory) Squeeze(overBytes, slackBytes int64) (short bool) {
 		m.reads.Stretch(m.shares.Hot)
 	}
 	return short
+}
+
+// CacheBytes returns how much the node may hold of other nodes' hot shards. Any goroutine may call it.
+func (m *Memory) CacheBytes() int64 {
+	if m.Short() {
+		return m.shares.Hot / 2
+	}
+	return 2 * m.shares.Hot
 }

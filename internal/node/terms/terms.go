@@ -41,7 +41,7 @@ func NewSupply(env machine.Env, table *shards.Table, peers *peers.Set, host Host
 // Keeps reports whether s is computed with its opening terms. Other
 // members are sent them, but the preferred one is about to be handed the shard.
 func (u *Supply) Keeps(s *shards.Shard) bool {
-	return s.Leads() || s.Mirrored() || s.Listed() && s.Preferred() || u.readSteadily(s)
+	return s.Leads() || s.Listed() && s.Preferred() || u.readSteadily(s)
 }
 
 // readSteadily reports whether a backup serves so many of a shard's reads, as it does of a hot one or in another site than

@@ -18,17 +18,16 @@ func (busy) Paced() bool       { return false }
 
 func TestTermsAreKeptWhereReadersAreExpected(t *testing.T) {
 	for name, test := range map[string]struct {
-		primary          wire.Peer
-		members, mirrors []wire.Peer
-		want             bool
+		primary wire.Peer
+		members []wire.Peer
+		want    bool
 	}{
-		"the primary":          {1, []wire.Peer{2, 1, 3}, nil, true},
-		"the preferred member": {2, []wire.Peer{1, 2, 3}, nil, true},
-		"a mirror":             {2, []wire.Peer{2, 3, 4}, []wire.Peer{1}, true},
-		"a backup":             {2, []wire.Peer{2, 1, 3}, nil, false},
+		"the primary":          {1, []wire.Peer{2, 1, 3}, true},
+		"the preferred member": {2, []wire.Peer{1, 2, 3}, true},
+		"a backup":             {2, []wire.Peer{2, 1, 3}, false},
 	} {
 		n, state := nodetest.New(t), nodetest.State(0, test.primary)
-		state.Members, state.Mirrors = test.members, test.mirrors
+		state.Members = test.members
 		if got := NewSupply(n.Env, n.Shards, n.Peers, busy{}).Keeps(n.Serve(state)); got != test.want {
 			t.Errorf("%s: got %v, want %v", name, got, test.want)
 		}

@@ -39,7 +39,7 @@ func isProvisional(b *replica.Batch) bool {
 }
 
 // Plan runs on the loop, for the batches of s that follow from. Only a member needs offers, and only while
-// they may be taken. Nothing else depends on them, so a replay or a mirror does without.
+// they may be taken. Nothing else depends on them, so a replay does without.
 func Plan(store *store.Store, s *shards.Shard, from *replica.Batch, batches []*replica.Batch) Offering {
 	o := Offering{store: store, slice: s.Slice(), leads: s.Leads(), batches: batches, parts: from.Effects, provisional: isProvisional(from)}
 	last := batches[len(batches)-1]

@@ -336,7 +336,7 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 		if all[i].Shard = shard.Shard; i < len(repairs) {
 			all[i].Repair = repairs[i]
 		}
-		for rank, p := range shard.Followers() {
+		for rank, p := range slices.Concat(shard.Followers(), shard.Caches) {
 			n, ok := t.up(s, p)
 			healthy := ok && n.keepsUp(s, shard)
 			// A learner that has yet to hear of the shard does not name it as unready either.
@@ -394,6 +394,9 @@ func (t *Tracker) FirstWithQuorum(s *ledger.State) []wire.ShardStatus {
 func addLoads(all []wire.ShardStatus, sizedAt []uint64, s *ledger.State, n *node, up bool) {
 	for _, load := range n.loads {
 		shard := s.Shard(load.Shard)
+		if shard != nil && up && slices.Contains(shard.Caches, n.nodeBoot.Node) {
+			all[load.Shard].Reads += load.Reads
+		}
 		if shard == nil || !shard.Follows(n.nodeBoot.Node) {
 			continue
 		}

@@ -133,7 +133,7 @@ func (h *Home) Wanted(sealed *ledger.State) (shards []uint32) {
 	h.dropSilentGuests()
 	for _, g := range h.sessionList {
 		if n := sealed.Node(g.node); n != nil {
-			shards = append(shards, n.Holds...)
+			shards = append(append(shards, n.Holds...), n.Cached...)
 		}
 	}
 	return shards
@@ -181,7 +181,7 @@ func (h *Home) Assign(granted []uint32) {
 	var order []wire.Peer
 	shards := map[wire.Peer][]uint32{}
 	for _, shard := range granted {
-		for _, p := range h.ledger.Shard(shard).Holders() {
+		for _, p := range slices.Concat(h.ledger.Shard(shard).Holders(), h.ledger.Shard(shard).Caches) {
 			if h.sessions[p] == nil {
 				continue
 			}
@@ -204,8 +204,8 @@ func (h *Home) sendAssignment(to wire.Peer, shards []uint32) {
 	a := &wire.Assignment{Epoch: h.ledger.Epoch, MapVersion: h.ledger.MapVersion}
 	for _, shard := range slices.Compact(shards) {
 		state := h.ledger.Shard(shard)
-		if a.Shards = append(a.Shards, state.ShardState); len(state.Mirrors) > 0 {
-			for _, p := range state.Holders() {
+		if a.Shards = append(a.Shards, state.ShardState); len(state.Caches) > 0 {
+			for _, p := range slices.Concat(state.Holders(), state.Caches) {
 				a.Peers = append(a.Peers, h.ledger.Node(p).PeerInfo)
 			}
 		}

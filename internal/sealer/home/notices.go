@@ -65,7 +65,7 @@ func (h *Home) Notify() {
 	h.env.Go(machine.Urgent, func() {
 		var wanted []uint32
 		for _, n := range nodes {
-			wanted = append(wanted, n.Holds...)
+			wanted = append(append(wanted, n.Holds...), n.Cached...)
 		}
 		openings := e.Open(h.env, wanted)
 		h.env.Parallel(len(nodes), func(i int) {
@@ -103,10 +103,14 @@ func (h *Home) notice(e *view.Epoch, n *ledger.Node, openings []commitment.Openi
 	for i, shard := range n.Holds {
 		notice.Shards[i] = view.SealedShard(e.Shards[shard], openings[shard])
 		notice.Lineage = append(notice.Lineage, lineages[shard]...)
-		peers = e.Shards[shard].AppendHolders(peers)
+		peers = append(e.Shards[shard].AppendHolders(peers), e.Shards[shard].Caches...)
 		if neighbour := e.Shards[shard].Absorbs; neighbour != nil {
 			peers = append(peers, neighbour.Members...)
 		}
+	}
+	for _, shard := range n.Cached {
+		notice.Cached = append(notice.Cached, view.SealedShard(e.Shards[shard], openings[shard]))
+		peers = append(e.Shards[shard].AppendHolders(peers), e.Shards[shard].Caches...)
 	}
 	e.Statement.AddTo(notice)
 	for _, u := range e.State.Unsigned {
@@ -129,7 +133,7 @@ func (h *Home) assignSince(sealed *ledger.State, n *ledger.Node) {
 		return
 	}
 	var granted []uint32
-	for _, shard := range h.ledger.Node(n.ID).Holds {
+	for _, shard := range slices.Concat(h.ledger.Node(n.ID).Holds, h.ledger.Node(n.ID).Cached) {
 		if h.ledger.Shards[shard] != sealed.Shards[shard] {
 			granted = append(granted, shard)
 		}

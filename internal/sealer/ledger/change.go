@@ -7,10 +7,10 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// Limits on the followers of one shard.
+// Limits on the nodes of one shard.
 const (
 	MaxLearners = 3
-	MaxMirrors  = 128
+	MaxCaches   = 128
 )
 
 // change applies h, if it fits. before is the state just before its Seal.
@@ -43,8 +43,10 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 		ok = l.reserveMerge(&next)
 	case CancelMerge:
 		ok, next.Absorbs = next.Absorbs != nil, nil
-	case AddLearner, AddMirror:
-		ok = l.addFollower(&next, h.Node, h.Kind == AddMirror)
+	case AddLearner:
+		ok = l.addLearner(&next, h.Node)
+	case AddCache:
+		ok = l.addCache(&next, h.Node)
 	case Dismiss:
 		ok = l.dismiss(&next, h.Node)
 	case Swap:
@@ -58,7 +60,8 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 	case Release:
 		ok = l.release(&next, h)
 	case Relist:
-		if n := l.Node(h.Node); n != nil && n.Standing != Gone && !slices.Contains(next.Holders(), h.Node) {
+		if holders, _ := l.listed(&next); l.Node(h.Node) != nil && l.Node(h.Node).Standing != Gone && !slices.Contains(holders, h.Node) {
+			next.Caches = without(next.Caches, h.Node)
 			next.leave(h.Node, 0)
 			ok = true
 		}
@@ -88,25 +91,27 @@ func (l *Ledger) reserve(s *Shard, reserve bool) bool {
 	return true
 }
 
-func (l *Ledger) addFollower(s *Shard, p wire.Peer, mirror bool) bool {
-	switch {
-	case l.Node(p) == nil || slices.Contains(s.Members, p) || slices.Contains(s.Learners, p):
-		return false
-	case !mirror && len(s.Learners) < MaxLearners:
-		s.Learners, s.Mirrors = with(s.Learners, p), without(s.Mirrors, p)
-		s.forget(p)
-	case mirror && len(s.Mirrors) < MaxMirrors && !slices.Contains(s.Holders(), p):
-		s.Mirrors = with(s.Mirrors, p)
-	default:
+func (l *Ledger) addLearner(s *Shard, p wire.Peer) bool {
+	if l.Node(p) == nil || s.Follows(p) || len(s.Learners) >= MaxLearners {
 		return false
 	}
+	s.Learners, s.Caches = with(s.Learners, p), without(s.Caches, p)
+	s.forget(p)
+	return true
+}
+
+func (l *Ledger) addCache(s *Shard, p wire.Peer) bool {
+	if l.Node(p) == nil || len(s.Caches) >= MaxCaches || slices.Contains(s.Caches, p) || slices.Contains(s.Holders(), p) {
+		return false
+	}
+	s.Caches = with(s.Caches, p)
 	return true
 }
 
 func (l *Ledger) dismiss(s *Shard, p wire.Peer) bool {
 	switch {
-	case slices.Contains(s.Mirrors, p):
-		s.Mirrors = without(s.Mirrors, p)
+	case slices.Contains(s.Caches, p):
+		s.Caches = without(s.Caches, p)
 	case slices.Contains(s.Learners, p):
 		// It may have been Leaving before it was a learner.
 		s.Learners = without(s.Learners, p)

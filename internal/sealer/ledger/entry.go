@@ -22,7 +22,7 @@ type Entry struct {
 	Grants        []Grant
 	Bans          []Ban
 	Seal          *Seal
-	Reliefs       []FirstMirrors
+	Reliefs       []FirstCaches
 	Committee     *keeper.Committee // as in Committee.After
 
 	format  release.Format // in which it was read
@@ -99,16 +99,16 @@ func PeekCommittee(data []byte) *keeper.Committee {
 	return e.Committee
 }
 
-// A FirstMirrors gives a shard its first mirrors, without waiting for a seal.
-type FirstMirrors struct {
-	Shard   uint32
-	Mirrors []wire.Peer
+// A FirstCaches gives a shard its first caches, without waiting for a seal.
+type FirstCaches struct {
+	Shard  uint32
+	Caches []wire.Peer
 }
 
 // Walk implements codec.Walker.
-func (r *FirstMirrors) Walk(c *codec.C) {
+func (r *FirstCaches) Walk(c *codec.C) {
 	codec.Uint(c, &r.Shard)
-	codec.Each(c, &r.Mirrors, codec.Uint[wire.Peer])
+	codec.Each(c, &r.Caches, codec.Uint[wire.Peer])
 }
 
 // A Registration is a node's wire.Hello. The log leaves out its ShownRoot.
@@ -249,9 +249,9 @@ const (
 	// ReserveSplit sets SplitTo to a spare shard number; CancelSplit returns it.
 	ReserveSplit ChangeKind = iota
 	CancelSplit
-	// AddLearner and AddMirror make Node follow the shard.
+	// AddLearner makes Node follow the shard, and AddCache makes it a cache.
 	AddLearner
-	AddMirror
+	AddCache
 	// Dismiss ends Node's following. A learner goes to Leaving.
 	Dismiss
 	// Swap makes the learner Holders[0] a member in place of Node, which goes to

@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/shardroot/shardroot/internal/format/release"
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
 
 // This file takes a ledger from one format to the next.
 //
@@ -19,6 +24,24 @@ func (l *Ledger) enter(written release.Format) {
 func (l *Ledger) enterSix() {
 	l.Format = release.Six
 	l.convertArchives()
+	l.convertMirrors()
 	l.beginStating()
 	l.forgetUnstoredDates()
+}
+
+// listed returns a shard's holders and its caches. Before format 6 those were mirrors, which had a copy.
+func (l *Ledger) listed(s *Shard) (holders, caches []wire.Peer) {
+	if l.Format < release.Six {
+		return slices.Concat(s.Holders(), s.Caches), nil
+	}
+	return s.Holders(), s.Caches
+}
+
+// convertMirrors makes each mirror a cache. It then deletes its copy, as that of any shard that has left it.
+func (l *Ledger) convertMirrors() {
+	for _, s := range l.Shards {
+		if s != nil && len(s.Caches) > 0 {
+			l.list(s, nil)
+		}
+	}
 }

@@ -109,12 +109,15 @@ func (l *Ledger) index() error {
 		if int(s.Shard) != i || len(s.Top) != len(l.params.Top) {
 			return fmt.Errorf("ledger: shard %d is malformed", i)
 		}
-		for _, p := range s.Holders() {
-			n := l.Node(p)
-			if n == nil {
+		holders, caches := l.listed(s)
+		for k, p := range slices.Concat(holders, caches) {
+			if n := l.Node(p); n == nil {
 				return fmt.Errorf("ledger: shard %d is held by the unknown %v", i, p)
+			} else if k < len(holders) {
+				n.Holds = append(n.Holds, s.Shard)
+			} else {
+				n.Cached = append(n.Cached, s.Shard)
 			}
-			n.Holds = append(n.Holds, s.Shard)
 		}
 	}
 	return nil
@@ -188,17 +191,17 @@ func (l *Ledger) Apply(e *Entry) Effects {
 	return effects
 }
 
-// relieve adds the mirrors that fit to a shard that has none. No cut is tested against them.
-func (l *Ledger) relieve(r *FirstMirrors) bool {
+// relieve adds the caches that fit to a shard that has none. No cut is tested against them.
+func (l *Ledger) relieve(r *FirstCaches) bool {
 	s := l.Shard(r.Shard)
-	if s == nil || len(s.Mirrors) > 0 {
+	if s == nil || len(s.Caches) > 0 {
 		return false
 	}
 	next := *s
-	for _, p := range r.Mirrors {
-		l.addFollower(&next, p, true)
+	for _, p := range r.Caches {
+		l.addCache(&next, p)
 	}
-	if len(next.Mirrors) == 0 {
+	if len(next.Caches) == 0 {
 		return false
 	}
 	l.place(&next)
@@ -267,23 +270,30 @@ func (l *Ledger) setShard(s *Shard) {
 func (l *Ledger) place(s *Shard) {
 	var before []wire.Peer
 	if old := l.Shards[s.Shard]; old != nil {
-		before = old.Holders()
+		before = slices.Concat(old.Holders(), old.Caches)
 	}
-	after := s.Holders()
-	for _, p := range slices.Concat(before, after) {
-		next := *l.Node(p)
-		i, held := slices.BinarySearch(next.Holds, s.Shard)
-		switch holds := slices.Contains(after, p); {
-		case holds == held:
-			continue
-		case holds:
-			next.Holds = slices.Concat(next.Holds[:i], []uint32{s.Shard}, next.Holds[i:])
-		default:
-			next.Holds = without(next.Holds, s.Shard)
-		}
-		l.setNode(&next)
-	}
+	l.list(s, before)
 	l.MapVersion++
 	s.MapVersion = l.MapVersion
 	l.setShard(s)
+}
+
+// list brings the Holds and Cached of a shard's nodes up to date, and of those that it had before.
+func (l *Ledger) list(s *Shard, before []wire.Peer) {
+	holders, caches := l.listed(s)
+	set := func(shards *[]uint32, wanted bool) (changed bool) {
+		i, has := slices.BinarySearch(*shards, s.Shard)
+		if wanted && !has {
+			*shards = slices.Concat((*shards)[:i], []uint32{s.Shard}, (*shards)[i:])
+		} else if has && !wanted {
+			*shards = without(*shards, s.Shard)
+		}
+		return has != wanted
+	}
+	for _, p := range slices.Concat(before, holders, caches) {
+		next := *l.Node(p)
+		if holds, cached := set(&next.Holds, slices.Contains(holders, p)), set(&next.Cached, slices.Contains(caches, p)); holds || cached {
+			l.setNode(&next)
+		}
+	}
 }

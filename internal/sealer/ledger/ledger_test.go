@@ -213,7 +213,7 @@ func TestEpochsMakeOneGrowingLog(t *testing.T) {
 
 func TestSplit(t *testing.T) {
 	l := started(t)
-	seal(t, l, nil, Change{Kind: ReserveSplit}, Change{Kind: CancelSplit}, Change{Kind: ReserveSplit}, Change{Kind: AddMirror, Node: 4})
+	seal(t, l, nil, Change{Kind: ReserveSplit}, Change{Kind: CancelSplit}, Change{Kind: ReserveSplit}, Change{Kind: AddCache, Node: 4})
 	for _, at := range []string{"", "m", "z", "g"} {
 		cut := nextCut(l)
 		cut.Split = &Split{Child: 2, At: []byte(at), Sums: sums(5)}
@@ -333,7 +333,7 @@ func FuzzEntry(f *testing.F) {
 	}
 	f.Add(codec.Append(nil, &Entry{Seal: &Seal{Epoch: 2, Cuts: []Cut{offeringCut(started(f), 0)}}}))
 	f.Add(codec.Append(nil, &Entry{Amendment: wire.Amendment{Nodes: []wire.PeerInfo{{ID: 9}}, Pin: []uint64{1}}}))
-	f.Add(codec.Append(nil, &Entry{Reliefs: []FirstMirrors{{Mirrors: []wire.Peer{1, 4, 4, 99}}, {Shard: 1, Mirrors: []wire.Peer{4}}}}))
+	f.Add(codec.Append(nil, &Entry{Reliefs: []FirstCaches{{Caches: []wire.Peer{1, 4, 4, 99}}, {Shard: 1, Caches: []wire.Peer{4}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var e Entry
 		if codec.Decode(data, &e) == nil {

@@ -142,7 +142,7 @@ func (l *Ledger) merge(left *Shard) *Shard {
 	left.Hi, left.Absorbs = right.Hi, nil
 	left.Generation++
 	l.reserve(&right, false)
-	right.AbsorbedEpoch, right.Absorbs, right.Mirrors = l.Epoch, nil, nil
+	right.AbsorbedEpoch, right.Absorbs, right.Caches = l.Epoch, nil, nil
 	right.Generation++ // Its unsealed batches die, and their writes go to the left one.
 	l.place(left)
 	l.place(&right)

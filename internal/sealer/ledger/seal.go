@@ -121,6 +121,10 @@ func (l *Ledger) split(parent *Shard, split *Split) *Shard {
 	child.Cut, child.Earlier = wire.ChildPosition(parent.Cut, split.Child, child.FirstSeq), nil
 	child.Data, child.Top = split.Data, split.Top
 	child.Leaving, child.Left = nil, nil // They never held anything under this number.
+	if n := len(parent.Caches); l.Format >= release.Six {
+		// Clients divide a shard's keys among its caches in order, so each half keeps those that have its pages.
+		parent.Caches, child.Caches = parent.Caches[:(n+1)/2], parent.Caches[n/2:]
+	}
 	parent.Hi = child.Lo
 	l.place(parent)
 	l.place(&child)

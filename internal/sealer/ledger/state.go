@@ -41,12 +41,12 @@ func (s *Shard) Walk(c *codec.C) {
 	}
 }
 
-// Holders returns every node that is told of the shard.
+// Holders returns every node that keeps something of the shard. A cache does not.
 func (s *Shard) Holders() []wire.Peer { return s.AppendHolders(nil) }
 
 // AppendHolders appends the Holders to dst.
 func (s *Shard) AppendHolders(dst []wire.Peer) []wire.Peer {
-	for _, peers := range [...][]wire.Peer{s.Members, s.Learners, s.Mirrors, s.Leaving} {
+	for _, peers := range [...][]wire.Peer{s.Members, s.Learners, s.Leaving} {
 		dst = append(dst, peers...)
 	}
 	return dst
@@ -73,9 +73,10 @@ type Node struct {
 	BootEpoch  uint64   // the newest epoch when Boot was registered
 	MapVersion uint64   // when its address last changed
 	Holds      []uint32 // the shards that list it among their Holders, ascending
+	Cached     []uint32 // and those that list it as a cache
 }
 
-// Walk implements codec.Walker. Holds follows from the shards, and is left out.
+// Walk implements codec.Walker. Holds and Cached follow from the shards, and are left out.
 func (n *Node) Walk(c *codec.C) {
 	n.PeerInfo.Walk(c)
 	codec.Uint(c, &n.Standing)

@@ -35,5 +35,5 @@ func nameLaterHolders(state *ledger.State, shards []wire.SealedShard) {
 }
 
 func holdersOf(s *wire.SealedShard) []wire.Peer {
-	return slices.Concat(s.Members, s.Learners, s.Mirrors, s.Leaving)
+	return slices.Concat(s.Members, s.Learners, s.Leaving)
 }

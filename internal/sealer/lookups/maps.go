@@ -17,10 +17,6 @@ const maxMaps = 64
 // maxNamed bounds the keys and peers of a partial request.
 const maxNamed = 16
 
-func routeOf(shard *ledger.Shard) wire.Route {
-	return wire.Route{Shard: shard.Shard, Lo: shard.Lo, Hi: shard.Hi, Primary: shard.Primary, Members: shard.Members, Mirrors: shard.Mirrors}
-}
-
 // answerMap scans the whole map, but once for all who ask the same.
 func (s *Service) answerMap(state *ledger.State, since uint64) wire.Message {
 	if since >= state.MapVersion {
@@ -37,7 +33,7 @@ func (s *Service) answerMap(state *ledger.State, since uint64) wire.Message {
 	m := &wire.Map{Version: state.MapVersion}
 	for _, shard := range state.Shards {
 		if shard.InRoot() && shard.MapVersion > since {
-			m.Routes = append(m.Routes, routeOf(shard))
+			m.Routes = append(m.Routes, shard.Route())
 		}
 	}
 	for _, n := range state.Nodes {
@@ -62,7 +58,7 @@ func answerPartOfMap(p *Present, r *wire.MapRequest) (wire.Message, error) {
 	m, peers := &wire.Map{Version: p.State.MapVersion}, slices.Clone(r.Peers)
 	for _, key := range r.Keys {
 		shard := ownerOf(p, key)
-		m.Routes, peers = append(m.Routes, routeOf(shard)), slices.Concat(peers, shard.Members, shard.Mirrors)
+		m.Routes, peers = append(m.Routes, shard.Route()), slices.Concat(peers, shard.Members, shard.Caches)
 	}
 	slices.Sort(peers)
 	for _, id := range slices.Compact(peers) {

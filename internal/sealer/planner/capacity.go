@@ -74,7 +74,7 @@ func (r *round) weighPaces() {
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
 		h.taken = float64(n.MachinePercent) / 100
-		// Readers would take whatever time a surging node's primaries left, and more mirrors are on their way.
+		// Readers would take whatever time a surging node's primaries left, and more caches are on their way.
 		if !r.lastingly(h, n.SlowProcessor && !h.surging) {
 			n.SlowProcessor, n.Behind = false, false
 		}

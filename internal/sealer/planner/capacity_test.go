@@ -299,13 +299,13 @@ func TestNodesThatFallBehindInTurnPileNobodyWithPrimaries(t *testing.T) {
 }
 
 // Their own shards take half of the members' cores, so far fewer reads than the policy's make them late.
-func TestBusyMembersGetMirrorsBeforeTheyAreOverrun(t *testing.T) {
+func TestBusyMembersGetCachesBeforeTheyAreOverrun(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		reads    uint32
-		busy     uint8
-		epochs   int
-		mirrored bool
+		reads  uint32
+		busy   uint8
+		epochs int
+		cached bool
 	}{{1700, 80, 8, true}, {1700, 80, 2, false}, {1700, 50, 20, false}, {200, 80, 20, false}} {
 		w := newWorld(t, 24, 96)
 		w.run(2 * settleEpochs)
@@ -315,29 +315,8 @@ func TestBusyMembersGetMirrorsBeforeTheyAreOverrun(t *testing.T) {
 			}
 			return []wire.Heat{{ReadsPerSecond: c.reads, BusyPercent: c.busy}}
 		}
-		if w.run(c.epochs); len(w.Shard(0).Mirrors) > 0 != c.mirrored {
-			t.Errorf("%+v: got the mirrors %v", c, w.Shard(0).Mirrors)
-		}
-	}
-}
-
-// When all the load begins at once, every machine still looks idle, and a cold primary is overrun by a few reads.
-func TestFewMachinesCopyALargeHotShardAtOnce(t *testing.T) {
-	t.Parallel()
-	for nodes, want := range map[int]int{24: 3, 240: 15} {
-		w := newWorld(t, nodes, 2*nodes)
-		for i := range w.loads {
-			w.loads[i].Bytes = 85e6
-		}
-		w.run(2 * settleEpochs)
-		w.heat = func(p wire.Peer) []wire.Heat {
-			if p != w.Shard(0).Primary {
-				return nil
-			}
-			return []wire.Heat{{ReadsPerSecond: 350, BusyPercent: 100, Overrun: true}}
-		}
-		if w.run(1); len(w.Shard(0).Mirrors) != want {
-			t.Errorf("%d of %d machines copy it, want %d", len(w.Shard(0).Mirrors), nodes, want)
+		if w.run(c.epochs); len(w.Shard(0).Caches) > 0 != c.cached {
+			t.Errorf("%+v: got the caches %v", c, w.Shard(0).Caches)
 		}
 	}
 }
@@ -350,7 +329,7 @@ func surgeWorld(t *testing.T, reads float64) (w *world, busy func(wire.Peer) flo
 	}
 	w.run(2 * settleEpochs)
 	served := func(p wire.Peer) float64 {
-		serving := slices.DeleteFunc(w.Shard(0).Followers(), func(p wire.Peer) bool { return len(w.copying[p]) > 0 })
+		serving := serversOf(w.Shard(0))
 		return float64(oneIf(slices.Contains(serving, p))) * min(reads/float64(len(serving)), 2000)
 	}
 	busy = func(p wire.Peer) float64 { return 0.25 + 0.75*served(p)/2000 }
@@ -364,36 +343,23 @@ func surgeWorld(t *testing.T, reads float64) (w *world, busy func(wire.Peer) flo
 	return w, busy
 }
 
-func TestTheNextWaveOfMirrorsComesOnceTheLastIsOverrun(t *testing.T) {
-	t.Parallel()
-	for reads, more := range map[float64]bool{7000: false, 50_000: true} {
-		w, _ := surgeWorld(t, reads)
-		if w.run(2); len(w.Shard(0).Mirrors) != 15 {
-			t.Errorf("%v reads: got %d mirrors while the first copied, want 15", reads, len(w.Shard(0).Mirrors))
-		}
-		if w.run(1); len(w.Shard(0).Mirrors) > 15 != more {
-			t.Errorf("%v reads: got %d mirrors once the first 15 served", reads, len(w.Shard(0).Mirrors))
-		}
-	}
-}
-
-func TestNewMirrorsKeepTheirPrimariesUnlessTheyStaySlow(t *testing.T) {
+func TestNewCachesKeepTheirPrimariesUnlessTheyStaySlow(t *testing.T) {
 	t.Parallel()
 	w, busy := surgeWorld(t, 100_000)
 	if w.run(2 * surgePlans); w.counts[ledger.Prefer] > 20 {
-		t.Errorf("%d primaries moved while the mirrors came, want at most 20", w.counts[ledger.Prefer])
+		t.Errorf("%d primaries moved while the caches came, want at most 20", w.counts[ledger.Prefer])
 	}
-	slow := w.Shard(0).Mirrors[0]
+	slow := w.Shard(0).Caches[0]
 	w.pace = func(p wire.Peer) wire.Pace {
 		return wire.Pace{BusyPercent: uint8(100 * max(busy(p), float64(oneIf(p == slow))))}
 	}
 	before := w.leads(slow)
 	if w.run(2 * surgePlans); w.leads(slow) > before/2 {
-		t.Errorf("a slow mirror leads %d of its %d shards, want half at most", w.leads(slow), before)
+		t.Errorf("a slow cache leads %d of its %d shards, want half at most", w.leads(slow), before)
 	}
 }
 
-func TestMirrorsKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
+func TestCachesKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
 	t.Parallel()
 	w, _ := surgeWorld(t, 7000)
 	w.run(4 * surgePlans)
@@ -402,7 +368,7 @@ func TestMirrorsKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
 		w.run(1)
 	}
 	w.pace = func(p wire.Peer) wire.Pace {
-		return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(w.Shard(0).Follows(p)))}
+		return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(slices.Contains(serversOf(w.Shard(0)), p)))}
 	}
 	if w.run(6); len(w.used()) == shards || w.counts[ledger.Prefer] > prefers {
 		t.Errorf("got %d splits and %d moves of primaries, want 1 and 0", len(w.used())-shards, w.counts[ledger.Prefer]-prefers)

@@ -41,7 +41,7 @@ func (r *round) planMerges() {
 		}
 	}
 	small = slices.DeleteFunc(small, func(s *shard) bool {
-		return taken[s.Shard.Shard] || s.changing || s.moving || s.SplitTo != 0 || len(s.Mirrors) > 0 || r.state.Epoch < s.mergeAfter
+		return taken[s.Shard.Shard] || s.changing || s.moving || s.SplitTo != 0 || len(s.Caches) > 0 || r.state.Epoch < s.mergeAfter
 	})
 	slices.SortFunc(small, func(a, b *shard) int { return bytes.Compare(a.Lo, b.Lo) })
 	for i := 0; i+1 < len(small) && underWay < maxMerges; i++ {

@@ -1,5 +1,5 @@
 // Package planner makes the shards follow the keys and the load: it decides which
-// split, which replicas and primaries move, and which get mirrors.
+// split, which replicas and primaries move, and which get caches.
 //
 // It only proposes. The ledger tests every change when it is applied, so a bad
 // plan costs time and never a promise. A plan depends on nothing but the states
@@ -76,7 +76,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	r := p.survey(state, heard)
 	p.latest = r
 	r.repair()
-	r.planMirrors()
+	r.planCaches()
 	r.planSplits()
 	r.relieveSlowNodes()
 	if state.Epoch >= p.first+settleEpochs && !r.outage {

@@ -148,31 +148,31 @@ func TestAShardThatFilledUpWhenItCouldNotSplitSplitsLater(t *testing.T) {
 	}
 }
 
-func TestMirrorsFollowTheHotSpot(t *testing.T) {
+func TestCachesFollowTheHotSpot(t *testing.T) {
 	w := newWorld(t, 40, 64)
 	w.run(5)
 	overrun := uint64(2 * 4 * Defaults().MirrorReads) // four nodes' worth
 	w.loads[0].Reads = overrun
-	if w.run(1); len(w.Shard(0).Mirrors) != 4*surge-3 {
-		t.Fatalf("got the mirrors %v, want room for %d times the reads at once", w.Shard(0).Mirrors, surge)
+	if w.run(1); len(w.Shard(0).Caches) != 4*surge-3 {
+		t.Fatalf("got the caches %v, want room for %d times the reads at once", w.Shard(0).Caches, surge)
 	}
-	if w.run(3 * calmEpochs); len(w.Shard(0).Mirrors) != 4*headroom-3 {
-		t.Fatalf("got the mirrors %v, want room for %v times the reads", w.Shard(0).Mirrors, headroom)
+	if w.run(3 * calmEpochs); len(w.Shard(0).Caches) != 4*headroom-3 {
+		t.Fatalf("got the caches %v, want room for %v times the reads", w.Shard(0).Caches, headroom)
 	}
 	w.loads[0].Reads, w.loads[1].Reads = 0, overrun
-	if w.run(calmEpochs + 2); len(w.Shard(0).Mirrors) != 0 || len(w.Shard(1).Mirrors) == 0 {
-		t.Errorf("the old spot has the mirrors %v and the new one %v", w.Shard(0).Mirrors, w.Shard(1).Mirrors)
+	if w.run(calmEpochs + 2); len(w.Shard(0).Caches) != 0 || len(w.Shard(1).Caches) == 0 {
+		t.Errorf("the old spot has the caches %v and the new one %v", w.Shard(0).Caches, w.Shard(1).Caches)
 	}
 }
 
-func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
+func TestSlowHoldersGetCachesOnOtherMachinesAndKeepThem(t *testing.T) {
 	w := newWorld(t, 480, 64, func(n *wire.PeerInfo) { n.Domain = fmt.Sprint(n.ID.Number() / 3) })
-	w.run(5)
+	w.settle(100) // A split would divide the caches.
 	// Each holder manages a quarter of the threshold, and twelve would be enough.
 	each := uint32(Defaults().MirrorReads / 4)
 	w.heat = func(p wire.Peer) []wire.Heat {
 		s := w.Shard(0)
-		serving := slices.DeleteFunc(s.Followers(), func(p wire.Peer) bool { return len(w.copying[p]) > 0 })
+		serving := serversOf(s)
 		if !slices.Contains(serving, p) {
 			return nil
 		}
@@ -180,18 +180,18 @@ func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
 	}
 	w.run(1)
 	machines := map[string]bool{}
-	for _, p := range w.Shard(0).Followers() {
+	for _, p := range serversOf(w.Shard(0)) {
 		machines[w.Node(p).Domain] = true
 	}
-	if len(machines) != 3+ledger.MaxMirrors || len(w.Shard(0).Followers()) != len(machines) {
-		t.Fatalf("got the holders %v, want %d on as many machines", w.Shard(0).Followers(), 3+ledger.MaxMirrors)
+	if len(machines) != 3+ledger.MaxCaches || len(serversOf(w.Shard(0))) != len(machines) {
+		t.Fatalf("got the holders %v, want %d on as many machines", serversOf(w.Shard(0)), 3+ledger.MaxCaches)
 	}
-	if w.run(5 * calmEpochs); len(w.Shard(0).Followers()) != 12*headroom || w.counts[ledger.AddMirror] != ledger.MaxMirrors {
-		t.Errorf("got the holders %v after %v, want %v and no second copying", w.Shard(0).Followers(), w.counts, 12*headroom)
+	if w.run(5 * calmEpochs); len(serversOf(w.Shard(0))) != 12*headroom || w.counts[ledger.AddCache] != ledger.MaxCaches {
+		t.Errorf("got the holders %v after %v, want %v and no second copying", serversOf(w.Shard(0)), w.counts, 12*headroom)
 	}
 	w.heat = nil
-	if w.run(calmEpochs + 2); len(w.Shard(0).Mirrors) > 0 {
-		t.Errorf("the shard is cold and has the mirrors %v", w.Shard(0).Mirrors)
+	if w.run(calmEpochs + 2); len(w.Shard(0).Caches) > 0 {
+		t.Errorf("the shard is cold and has the caches %v", w.Shard(0).Caches)
 	}
 }
 
@@ -199,9 +199,9 @@ func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
 // 4,000 reads a second take a core. Shard 0 gets *reads.
 func busyWorld(t *testing.T, otherwise float64, reads *float64) *world {
 	w := newWorld(t, 200, 64)
-	w.run(5)
+	w.settle(100) // A split would divide the caches.
 	w.heat = func(p wire.Peer) []wire.Heat {
-		serving := slices.DeleteFunc(w.Shard(0).Followers(), func(p wire.Peer) bool { return len(w.copying[p]) > 0 })
+		serving := serversOf(w.Shard(0))
 		if !slices.Contains(serving, p) {
 			return nil
 		}
@@ -212,51 +212,31 @@ func busyWorld(t *testing.T, otherwise float64, reads *float64) *world {
 	return w
 }
 
-func TestMirrorsAreTrimmedOnlyAsFarAsTheirMachinesStayAtEase(t *testing.T) {
-	// 50,000 reads take 12.5 cores, and get what the other load leaves of easyBusy.
-	for otherwise, want := range map[float64]int{0: 32, 0.2: 63, 0.5: 3 + ledger.MaxMirrors} {
+func TestCachesAreTrimmedOnlyAsFarAsTheirMachinesStayAtEase(t *testing.T) {
+	// 50,000 reads take 12.5 cores, and get what the other load leaves of easyBusy. No cache goes unless half can.
+	for otherwise, want := range map[float64]int{0: 32, 0.05: 45, 0.2: 3 + ledger.MaxCaches, 0.5: 3 + ledger.MaxCaches} {
 		w := busyWorld(t, otherwise, new(50_000.0))
 		w.run(20 * calmEpochs)
-		if got := len(w.Shard(0).Followers()); got < want-3 || got > want+3 || w.counts[ledger.AddMirror] != ledger.MaxMirrors {
-			t.Errorf("machines %v busy: got %d holders after %v, want about %d and no second copying", otherwise, got, w.counts, want)
+		if got := len(serversOf(w.Shard(0))); got < want-3 || got > want+3 || w.counts[ledger.AddCache] != ledger.MaxCaches {
+			t.Errorf("machines %v busy: got %d holders after %v, want about %d, all from the first grant", otherwise, got, w.counts, want)
 		}
 	}
 }
 
-func TestMirrorsFollowTheirMachinesLoadButNotAnothers(t *testing.T) {
+func TestCachesFollowTheirMachinesLoadButNotAnothers(t *testing.T) {
 	reads := 50_000.0
 	w := busyWorld(t, 0, &reads)
 	w.run(3 * calmEpochs)
 	reads *= 1.8
-	if w.run(2); len(w.Shard(0).Followers()) < 54 {
-		t.Errorf("got %d holders for 22.5 cores' work", len(w.Shard(0).Followers()))
+	if w.run(2); len(serversOf(w.Shard(0))) < 54 {
+		t.Errorf("got %d holders for 22.5 cores' work", len(serversOf(w.Shard(0))))
 	}
 	reads = 50_000
 	w = busyWorld(t, 0.9, &reads)
 	w.run(calmEpochs)
 	reads = 100
-	if w.run(2 * calmEpochs); len(w.Shard(0).Mirrors) > 0 {
-		t.Errorf("busy machines keep %d mirrors for 100 reads a second", len(w.Shard(0).Mirrors))
-	}
-}
-
-func TestLoadedMachinesDoNotAllCopyAHotShardAtOnce(t *testing.T) {
-	// Eight of the machines hold no shard, and are enough for the smaller load.
-	for reads, want := range map[float64]struct{ atOnce, holders int }{5_000: {8, 11}, 50_000: {24, 60}} {
-		now := 1.0
-		w := busyWorld(t, 0.6, &now)
-		w.pace = func(wire.Peer) wire.Pace { return wire.Pace{MachinePercent: 60} }
-		w.run(3)
-		now = reads
-		for range 25 {
-			before := w.counts[ledger.AddMirror]
-			if w.run(1); w.counts[ledger.AddMirror]-before > want.atOnce {
-				t.Errorf("%v reads: %d machines began to copy at once", reads, w.counts[ledger.AddMirror]-before)
-			}
-		}
-		if got := len(w.Shard(0).Followers()); got > want.holders || w.heat(w.Shard(0).Primary)[0].Overrun {
-			t.Errorf("%v reads: got %d holders, want enough and at most %d", reads, got, want.holders)
-		}
+	if w.run(2 * calmEpochs); len(w.Shard(0).Caches) > 0 {
+		t.Errorf("busy machines keep %d caches for 100 reads a second", len(w.Shard(0).Caches))
 	}
 }
 
@@ -271,7 +251,7 @@ func TestAStallOfReadersCostsNoSecondCopying(t *testing.T) {
 		reads = 150_000
 		w.run(1)
 		reads = 50_000
-		if w.run(calmEpochs); w.counts[ledger.AddMirror] != ledger.MaxMirrors {
+		if w.run(calmEpochs); w.counts[ledger.AddCache] != ledger.MaxCaches {
 			t.Errorf("a stall after %d more epochs: got %v", offset, w.counts)
 		}
 	}
@@ -281,33 +261,33 @@ func TestAnOverrunShardIsRelievedOnceBetweenSeals(t *testing.T) {
 	reads := 1.0
 	w := busyWorld(t, 0, &reads)
 	if w.run(1); len(w.planner.Relieve(w.Freeze(), w.tracker)) > 0 {
-		t.Error("a calm shard got mirrors")
+		t.Error("a calm shard got caches")
 	}
 	reads = 50_000
 	w.report()
 	reliefs := w.planner.Relieve(w.Freeze(), w.tracker)
-	addsMirror := func(c ledger.Change) bool { return c.Kind == ledger.AddMirror }
-	if len(w.planner.Relieve(w.Freeze(), w.tracker)) > 0 || slices.ContainsFunc(w.planner.Plan(w.Freeze(), w.tracker), addsMirror) {
-		t.Error("more mirrors were proposed while the first were on their way")
+	addsCache := func(c ledger.Change) bool { return c.Kind == ledger.AddCache }
+	if len(w.planner.Relieve(w.Freeze(), w.tracker)) > 0 || slices.ContainsFunc(w.planner.Plan(w.Freeze(), w.tracker), addsCache) {
+		t.Error("more caches were proposed while the first were on their way")
 	}
 	epoch := w.Epoch
-	if w.Apply(&ledger.Entry{Reliefs: reliefs}); len(w.Shard(0).Mirrors) != ledger.MaxMirrors || w.Epoch != epoch {
-		t.Errorf("got %d mirrors in epoch %d, want %d in epoch %d", len(w.Shard(0).Mirrors), w.Epoch, ledger.MaxMirrors, epoch)
+	if w.Apply(&ledger.Entry{Reliefs: reliefs}); len(w.Shard(0).Caches) != ledger.MaxCaches || w.Epoch != epoch {
+		t.Errorf("got %d caches in epoch %d, want %d in epoch %d", len(w.Shard(0).Caches), w.Epoch, ledger.MaxCaches, epoch)
 	}
-	if effects := w.Apply(&ledger.Entry{Reliefs: []ledger.FirstMirrors{{Mirrors: []wire.Peer{200}}}}); len(effects.Granted) > 0 {
-		t.Error("a shard with mirrors was relieved again")
+	if effects := w.Apply(&ledger.Entry{Reliefs: []ledger.FirstCaches{{Caches: []wire.Peer{200}}}}); len(effects.Granted) > 0 {
+		t.Error("a shard with caches was relieved again")
 	}
 }
 
-func TestAHotSpotThatMovesGetsAllItsMirrorsAtOnce(t *testing.T) {
+func TestAHotSpotThatMovesGetsAllItsCachesAtOnce(t *testing.T) {
 	w := newWorld(t, 12, 64)
 	w.run(5)
 	flood := uint64(2 * 12 * Defaults().MirrorReads)
 	w.loads[0].Reads = flood
 	w.run(3)
 	w.loads[1].Reads = flood // The old spot's last report is still that of a flood.
-	if w.run(1); len(w.Shard(0).Mirrors) != 9 || len(w.Shard(1).Mirrors) != 9 {
-		t.Errorf("the old spot has the mirrors %v and the new one %v, want 9 each", w.Shard(0).Mirrors, w.Shard(1).Mirrors)
+	if w.run(1); len(w.Shard(0).Caches) != 9 || len(w.Shard(1).Caches) != 9 {
+		t.Errorf("the old spot has the caches %v and the new one %v, want 9 each", w.Shard(0).Caches, w.Shard(1).Caches)
 	}
 }
 

@@ -144,7 +144,7 @@ func (r *round) repairShard(s *shard) wire.Repair {
 		return wire.RepairCopying
 	case len(seats) == 0:
 		return r.whyNoLearner(s)
-	// With no member up there may still be a full one, a leaving holder, a mirror or an archive to copy from.
+	// With no member up there may still be a full one, a leaving holder or an archive to copy from.
 	case !slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool { return r.health.Answers(r.state, p) }) &&
 		!r.state.Directory().MayHave(wire.KeyRange{Lo: s.Lo, Hi: s.Hi}, s.CutEpoch):
 		return wire.RepairNoSource

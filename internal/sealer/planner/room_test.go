@@ -8,29 +8,6 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
-func TestMirrorsGoOnlyWhereThereIsRoomAndLeaveWhenItRunsOut(t *testing.T) {
-	w := newWorld(t, 40, 64)
-	w.room = map[wire.Peer]int64{}
-	for n := 1; n <= 40; n += 2 {
-		w.room[wire.Node(n)] = fullRecords / 2 * testRecordBytes // The records alone would fit.
-	}
-	w.run(5)
-	w.loads[0].Reads = uint64(2 * 4 * Defaults().MirrorReads)
-	w.run(2)
-	mirrors := w.Shard(0).Mirrors
-	if len(mirrors) == 0 || slices.ContainsFunc(mirrors, func(p wire.Peer) bool { return w.room[p] != 0 }) {
-		t.Fatalf("got the mirrors %v, want only nodes with even numbers", mirrors)
-	}
-	short := mirrors[0]
-	w.room[short] = -1
-	w.run(1)
-	// It has room again once the mirror is gone, and must not get it straight back.
-	w.room[short], w.loads[0].Reads = 0, 10*w.loads[0].Reads
-	if w.run(5); slices.Contains(w.Shard(0).Mirrors, short) {
-		t.Errorf("%v ran short, and is still among the mirrors %v", short, w.Shard(0).Mirrors)
-	}
-}
-
 func TestReplicasMoveToNodesWithRoom(t *testing.T) {
 	w := newWorld(t, 6, 64)
 	w.room = map[wire.Peer]int64{7: 1000}
@@ -39,25 +16,6 @@ func TestReplicasMoveToNodesWithRoom(t *testing.T) {
 	w.down[1] = true
 	if w.run(replaceEpochs + 40); w.seats(7) > 0 || w.seats(8) == 0 || w.seats(1) > 0 {
 		t.Errorf("the small node has %d shards, the other new one %d, and the dead one %d", w.seats(7), w.seats(8), w.seats(1))
-	}
-}
-
-func TestAMirrorThatCannotCopyGivesWayToAnother(t *testing.T) {
-	w := newWorld(t, 40, 64)
-	w.run(5)
-	w.loads[0].Reads = uint64(2 * 4 * Defaults().MirrorReads)
-	w.run(3 * calmEpochs)
-	mirrors := w.Shard(0).Mirrors
-	w.stalled = map[wire.Peer][]uint32{}
-	for _, p := range mirrors {
-		w.stalled[p] = []uint32{0}
-	}
-	if w.run(learnerSilence); len(mirrors) == 0 || !slices.Equal(w.Shard(0).Mirrors, mirrors) {
-		t.Fatalf("a short stall changed the mirrors from %v to %v", mirrors, w.Shard(0).Mirrors)
-	}
-	w.run(learnerSilence)
-	if now := w.Shard(0).Mirrors; len(now) == 0 || slices.ContainsFunc(now, func(p wire.Peer) bool { return w.stalled[p] != nil }) {
-		t.Errorf("the mirrors %v cannot copy the shard, and it has %v", mirrors, now)
 	}
 }
 

@@ -47,11 +47,9 @@ type trend struct {
 	load                  float64 // writes a second, averaged, with reads at their cost
 	growth                float64 // of its size, a second, averaged
 	hotEpochs             uint64  // in a row with writes that a split would divide
-	calmEpochs            uint64  // in a row with more mirrors than it needs
-	servedEpochs          uint64  // in a row in which it was much read, and any mirrors served
-	mirrorStalls          uint64  // in which a mirror's copy made no progress, since all served
-	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
-	owedWave              bool    // those were fewer than it wanted, and are not warm yet
+	calmEpochs            uint64  // in a row with more caches than it needs
+	servedEpochs          uint64  // in a row in which it was much read, and got no new cache
+	cachesDue             uint64  // the epoch by which the caches last proposed for it have been granted
 	surgeLeft             int     // of surgePlans
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
@@ -135,7 +133,7 @@ type host struct {
 	// the preferred primary of, once the moves under way have ended.
 	weight, leads float64
 	replicas      int
-	mirroring     bool
+	caching       bool
 	surging       bool               // see surgePlans
 	coming        float64            // the weight that those shards will gain within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
@@ -256,7 +254,7 @@ func (r *round) followChanges() {
 	for number, s := range r.state.Shards {
 		if t := &r.trends[number]; s != nil {
 			if t.splitTo != 0 && r.state.Shard(t.splitTo) != nil {
-				if len(s.Mirrors) > 0 {
+				if len(s.Caches) > 0 {
 					t.surgeLeft = surgePlans
 				}
 				r.trends[t.splitTo] = t.divide()
@@ -292,7 +290,7 @@ func (r *round) observe(s *shard, load wire.Load) {
 		s.growth += (max(0, r.size(s)-before)/r.interval.Seconds() - s.growth) / growthEpochs
 	}
 	s.reports, s.narrow, s.fromLog = s.reports+1, load.Narrow, s.fromLog && s.reports == 0
-	s.load += (writes + readCost*s.reads/float64(1+len(s.Mirrors)) - s.load) / trendEpochs
+	s.load += (writes + readCost*s.reads/float64(1+len(s.Caches)) - s.load) / trendEpochs
 	if s.hotEpochs++; writes < float64(r.policy.SplitWrites) || load.Narrow {
 		s.hotEpochs = 0
 	}
@@ -308,8 +306,7 @@ func (r *round) affords(h *host, s *shard) bool {
 	if s.lastCopy {
 		factor = copyFactor
 	}
-	// A node that still has a copy has paid for it.
-	return h.room >= factor*r.size(s) && h.memory >= float64(s.memoryBytes) || h.room >= 0 && slices.Contains(s.Mirrors, h.ID)
+	return h.room >= factor*r.size(s) && h.memory >= float64(s.memoryBytes)
 }
 
 // charge takes the room for a replica of s from h.

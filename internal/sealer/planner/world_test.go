@@ -49,7 +49,7 @@ type world struct {
 	memory   map[wire.Peer]int64 // the same
 	copying  map[wire.Peer][]uint32
 	slow     map[wire.Peer]bool     // its copies as a learner do not end
-	stalled  map[wire.Peer][]uint32 // the shards that it cannot copy as a mirror, or whose pin it cannot as a member
+	stalled  map[wire.Peer][]uint32 // the shards that it cannot copy the pin of
 	counts   map[ledger.ChangeKind]int
 	copied   uint64          // records, by learners
 	plans    []ledger.Change // all so far that name a shard
@@ -136,9 +136,7 @@ func (w *world) report() {
 		r := &wire.Report{Epoch: w.Epoch, HasHealth: true, Cores: 1, Room: w.room[n.ID], MemoryRoom: w.memory[n.ID], Unready: w.copying[n.ID]}
 		for _, number := range w.stalled[n.ID] {
 			if s := w.Shard(number); s.Follows(n.ID) && !slices.Contains(s.Learners, n.ID) {
-				if r.Stalled = append(r.Stalled, number); !slices.Contains(s.Members, n.ID) {
-					r.Unready = append(slices.Clone(r.Unready), number)
-				}
+				r.Stalled = append(r.Stalled, number)
 			}
 		}
 		for _, number := range n.Holds {
@@ -186,7 +184,7 @@ func (w *world) run(epochs int, before ...func()) {
 			if c.Kind == ledger.AddLearner {
 				w.copied += w.loads[c.Shard].Records
 			}
-			if w.counts[c.Kind]++; c.Kind == ledger.AddLearner || c.Kind == ledger.AddMirror {
+			if w.counts[c.Kind]++; c.Kind == ledger.AddLearner || c.Kind == ledger.AddCache {
 				w.copying[c.Node] = append(w.copying[c.Node], c.Shard)
 			}
 		}

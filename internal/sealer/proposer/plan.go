@@ -13,7 +13,7 @@ import (
 
 // This file chooses the changes that go with a seal.
 
-// A Planner decides splits, moves and mirrors. The sealer itself hands primaries
+// A Planner decides splits, moves and caches. The sealer itself hands primaries
 // back and releases leaving holders.
 type Planner interface {
 	// Plan returns changes for the seal that follows state. The leading sealer
@@ -25,9 +25,9 @@ type Planner interface {
 
 // A Reliever is a Planner that can also act between seals.
 type Reliever interface {
-	// Relieve returns the first mirrors of the shards that are overrun. Its calls
+	// Relieve returns the first caches of the shards that are overrun. Its calls
 	// overlap neither each other nor Plan's.
-	Relieve(state *ledger.State, health *health.Tracker) []ledger.FirstMirrors
+	Relieve(state *ledger.State, health *health.Tracker) []ledger.FirstCaches
 }
 
 const (
@@ -64,14 +64,13 @@ func (p *Proposer) planAhead() {
 
 func (p *Proposer) hearHeat(heat []wire.Heat) {
 	for _, h := range heat {
-		if shard := p.ledger.Shard(h.Shard); h.Overrun && shard != nil && len(shard.Mirrors) == 0 {
+		if shard := p.ledger.Shard(h.Shard); h.Overrun && shard != nil && len(shard.Caches) == 0 {
 			p.overrun = true
 		}
 	}
 }
 
-// relieve proposes mirrors for the shards that are overrun, so that they are copied
-// while the next seal is awaited.
+// relieve proposes caches for the shards that are overrun, without waiting for a seal.
 func (p *Proposer) relieve() {
 	reliever, ok := p.config.Planner.(Reliever)
 	if !ok || !p.overrun || p.draft.running {

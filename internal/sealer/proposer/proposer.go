@@ -88,7 +88,7 @@ type Proposer struct {
 	checkTime, lastCheckTime time.Duration
 
 	draft   draftPlan
-	overrun bool // a shard without mirrors has been reported so
+	overrun bool // a shard without caches has been reported so
 }
 
 // New returns a Proposer. Only Follow and Applied may be called before Attach.

@@ -181,7 +181,7 @@ func disksMatch(c *Cluster, l *client.Layout) error {
 	return nil
 }
 
-func TestHotShardGetsMirrorsThatClientsUseAndThenLosesThem(t *testing.T) {
+func TestHotShardGetsCachesThatClientsUseAndThenLosesThem(t *testing.T) {
 	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Cores, o.Spec.Scaling.MirrorReads = 1, 10 })
 	hot := seal(t, c.Client, 0, 100)[0]
@@ -203,7 +203,7 @@ func TestHotShardGetsMirrorsThatClientsUseAndThenLosesThem(t *testing.T) {
 			})
 		}
 		if reading.Wait(); !t.Failed() && !slices.ContainsFunc(answers, func(a *client.Answer) bool { return !isMember(a.Node) }) {
-			return errors.New("no mirror has answered")
+			return errors.New("no cache has answered")
 		}
 		return nil
 	})
@@ -212,7 +212,7 @@ func TestHotShardGetsMirrorsThatClientsUseAndThenLosesThem(t *testing.T) {
 
 	awaitLayout(t, c, func(l *client.Layout) error {
 		if slices.ContainsFunc(l.Shards, func(s client.Placement) bool { return len(s.Holders) != len(members) }) {
-			return errors.New("a shard still has mirrors")
+			return errors.New("a shard still has caches")
 		}
 		return disksMatch(c, l)
 	})

@@ -75,7 +75,7 @@ func (c *cluster) startReading(gap time.Duration) {
 			epoch -= min(epoch, c.Rand.Uint64N(c.window+2))
 		}
 		shard := shardOf(c.epochs[epoch].shards, key)
-		c.read(c.process(pick(c, shard.Holders())), pick(c, []reading{
+		c.read(c.process(pick(c, slices.Concat(shard.Holders(), shard.Caches, shardOf(c.current, key).Caches))), pick(c, []reading{
 			c.keyAt(epoch, key), c.keyAt(epoch, key), c.keysAround(epoch, key), c.recount(epoch, shard), c.rootAt(epoch),
 			c.rangeAt(epoch, verify.Question{Start: key}), c.rangeAt(epoch, verify.Question{End: append(key, 0), Descending: true}),
 			c.diffAt(c.before(epoch), epoch, key), c.changesAt(c.before(epoch), epoch, shard),

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -41,7 +42,7 @@ func randomLayout(seed uint64) layout {
 
 func newPlanner(c *cluster) sealer.Planner { return planner.New(c.genesis.Settings, c.shape()) }
 
-// restless is a Planner that splits, moves and mirrors at random, whatever state
+// restless is a Planner that splits, moves and gives caches at random, whatever state
 // the nodes are in. The ledger must keep that safe.
 type restless struct{ *cluster }
 
@@ -55,7 +56,7 @@ func (r restless) Plan(s *ledger.State, h *health.Tracker) (changes []ledger.Cha
 		}
 		change := ledger.Change{Shard: shard.Shard, Generation: shard.Generation, Node: pick(c, c.nodes).ID, HoldsSeq: shard.Cut.Seq}
 		change.Kind = pick(c, []ledger.ChangeKind{
-			ledger.ReserveSplit, ledger.CancelSplit, ledger.AddLearner, ledger.AddLearner, ledger.AddMirror, ledger.Dismiss, ledger.Prefer,
+			ledger.ReserveSplit, ledger.CancelSplit, ledger.AddLearner, ledger.AddLearner, ledger.AddCache, ledger.Dismiss, ledger.Prefer,
 		})
 		for _, learner := range shard.Learners {
 			if nodeBoot, holds := h.Holds(s, shard.Shard, learner); holds {
@@ -83,6 +84,9 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 	c.onSend = func(_, _ wire.Peer, m wire.Message) {
 		if c.writeGap > 0 && seed%2 == 0 && c.Chance(1) {
 			feignOverrun(m, pick(c, c.current).Shard)
+		}
+		if _, supplies := m.(*wire.SuppliedPages); supplies && c.Chance(10) {
+			lieAboutPages(m, pageLies[pick(c, slices.Sorted(maps.Keys(pageLies)))])
 		}
 	}
 	c.startWriting(c.interval / 3)

@@ -56,3 +56,25 @@ func TestBackupsProveRightlyWhateverTermsTheyAreSent(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupsAreSentTheirPrimarysTerms(t *testing.T) {
+	c, copies := scenario(t, oneShard), map[wire.Peer]uint64{}
+	c.onSend = func(_, to wire.Peer, m wire.Message) {
+		if terms, ok := m.(*wire.Terms); ok {
+			copies[to] = terms.Shards[0].Copy.Seq
+		}
+	}
+	for range 3 {
+		epoch := c.put(keyName(1), keyName(50))[0].answer.Epoch
+		c.Run(c.interval / 4)
+		for _, p := range c.nodes[1:] {
+			before := p.node().Reads().Counts().SlowOpenings
+			if err := c.ask(p, c.keyAt(epoch, keyName(50))); err != nil || copies[p.ID] != c.shard().Cut.Seq {
+				t.Errorf("%v got the terms of seq %d, want %d, and answered %v", p.ID, copies[p.ID], c.shard().Cut.Seq, err)
+			}
+			if p.node().Reads().Counts().SlowOpenings != before {
+				t.Errorf("%v had to derive the terms of epoch %d", p.ID, epoch)
+			}
+		}
+	}
+}

@@ -197,11 +197,11 @@ func TestT7ATransactionOutlastsAPowerCutBeforeAnyNodeHearsOfIt(t *testing.T) {
 	c.finish()
 }
 
-func TestT7AMirrorThatMissesNoticesNeedsNoRepair(t *testing.T) {
+func TestT7ALearnerThatMissesNoticesNeedsNoRepair(t *testing.T) {
 	l := oneShard
 	l.nodes, l.planner = 4, func(*cluster) sealer.Planner {
 		return plannerFunc(func(s *ledger.State, _ *health.Tracker) []ledger.Change {
-			return []ledger.Change{{Kind: ledger.AddMirror, Generation: s.Shard(0).Generation, Node: 4}}
+			return []ledger.Change{{Kind: ledger.AddLearner, Generation: s.Shard(0).Generation, Node: 4}}
 		})
 	}
 	c := scenario(t, l)
@@ -213,7 +213,7 @@ func TestT7AMirrorThatMissesNoticesNeedsNoRepair(t *testing.T) {
 	for range 8 {
 		c.commit(c.crossTxn)
 	}
-	if c.finish(); c.nodes[3].node().Status().Repairs != before || len(c.shard().Mirrors) != 1 {
+	if c.finish(); c.nodes[3].node().Status().Repairs != before || len(c.shard().Learners) != 1 {
 		t.Errorf("it was repaired %d times", c.nodes[3].node().Status().Repairs-before)
 	}
 }

@@ -1,23 +1,21 @@
 package sim_test
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
-// This file has what takes more nodes than TestSeeds draws: trees of mirrors, and
+// This file has what takes more nodes than TestSeeds draws: many caches, and
 // shards that leave all their members at once.
 
-// nomad is a Planner that keeps moving every seat of every shard, and splits and
-// mirrors the shards meanwhile.
+// nomad is a Planner that keeps moving every seat of every shard, and splits the shards
+// and gives them caches meanwhile.
 type nomad struct{ *cluster }
 
 func newNomad(c *cluster) sealer.Planner { return nomad{c} }
@@ -45,11 +43,11 @@ func (n nomad) Plan(s *ledger.State, h *health.Tracker) (changes []ledger.Change
 			if len(shard.Learners) == 0 {
 				add(ledger.AddLearner, c.nodes[i].ID)
 			} else if c.Chance(60) {
-				add(ledger.AddMirror, c.nodes[i].ID)
+				add(ledger.AddCache, c.nodes[i].ID)
 			}
 		}
-		if len(shard.Mirrors) > 0 && c.Chance(20) {
-			add(ledger.Dismiss, pick(c, shard.Mirrors))
+		if len(shard.Caches) > 0 && c.Chance(20) {
+			add(ledger.Dismiss, pick(c, shard.Caches))
 		}
 		if len(c.current) < 3 && c.Chance(10) {
 			add(ledger.ReserveSplit, 0)
@@ -66,60 +64,15 @@ func TestWideSeeds(t *testing.T) {
 			l := randomLayout(seed)
 			l.nodes, l.shards, l.planner = 7+int(seed%10), 1, newNomad
 			c := runLayout(t, seed, l)
-			gone, mirrors := 0, 0
+			gone, caches := 0, 0
 			for _, e := range c.epochs {
-				mirrors = max(mirrors, len(e.shards[0].Mirrors))
+				caches = max(caches, len(e.shards[0].Caches))
 				gone = max(gone, len(slices.DeleteFunc(slices.Clone(c.epochs[0].shards[0].Members), func(p wire.Peer) bool {
 					return slices.Contains(e.shards[0].Members, p)
 				})))
 			}
-			t.Logf("%d founding members left, %d mirrors at most, %d shards, %d writes acknowledged, %d proofs",
-				gone, mirrors, len(c.current), c.acknowledged, c.proofs)
+			t.Logf("%d founding members left, %d caches at most, %d shards, %d writes acknowledged, %d proofs",
+				gone, caches, len(c.current), c.acknowledged, c.proofs)
 		})
 	}
-}
-
-// TestMirrorsServeNothingThatTheirFeederForges has a mirror change every batch that
-// it passes on, with a chain to match. The model judges each proof.
-func TestMirrorsServeNothingThatTheirFeederForges(t *testing.T) {
-	c := mirrored(t)
-	liar, victim := c.shard().Mirrors[0], c.process(c.shard().Mirrors[1])
-	forgeries := map[wire.Hash]wire.Hash{}
-	c.onSend = func(from, _ wire.Peer, m wire.Message) {
-		if r, ok := m.(*wire.Replicate); ok && from == liar {
-			for i, b := range r.Batches {
-				r.Batches[i].Raw = c.forgeBatch(b.Raw, forgeries)
-			}
-		}
-	}
-	c.startReading(c.interval / 20)
-	refused := 0
-	for range 6 {
-		c.seals(1)
-		c.Run(c.interval / 4)
-		if c.ask(victim, c.recount(c.epoch(), c.shard())) != nil {
-			refused++
-		}
-	}
-	if repairs := victim.node().Status().Repairs; refused == 0 || repairs < 2 {
-		t.Errorf("a mirror with forged batches refused %d epochs and was repaired %d times, want a refusal and a second repair", refused, repairs)
-	}
-	c.finish()
-}
-
-// forgeBatch returns a batch with other values. forgeries maps true hashes to forged ones.
-func (c *cluster) forgeBatch(raw []byte, forgeries map[wire.Hash]wire.Hash) []byte {
-	var b wire.Batch
-	c.must(codec.Decode(raw, &b))
-	for i := range b.Writes() {
-		if w := &b.Writes()[i]; !w.Delete {
-			w.Value = []byte("forged")
-		}
-	}
-	if previous, ok := forgeries[b.Previous]; ok {
-		b.Previous = previous
-	}
-	forged := codec.Append(nil, &b)
-	forgeries[sha256.Sum256(raw)] = sha256.Sum256(forged)
-	return forged
 }

@@ -35,7 +35,7 @@ func (s *Disk) Retain(shard uint32, seq uint64) (*Version, error) {
 	}
 	v := s.inMemory(shard, seq)
 	if v == nil {
-		// New mirrors all ask for one version at once, and one of them reads it.
+		// Caches all ask for one version at once, and one of them reads it.
 		s.retaining.Lock()
 		defer s.retaining.Unlock()
 		var err error

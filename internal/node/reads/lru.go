@@ -2,10 +2,10 @@ package reads
 
 import "sync"
 
-// A cache keeps what was used lately, within a number of bytes. What is used moves to
+// An lru keeps what was used lately, within a number of bytes. What is used moves to
 // the newer of its two generations. Room is made in the older, oldest first, and all of that goes
 // when the owner ages the cache.
-type cache[K comparable, V any] struct {
+type lru[K comparable, V any] struct {
 	mu                     sync.Mutex
 	newer, older           map[K]sized[V]
 	newerBytes, olderBytes int64
@@ -20,19 +20,19 @@ type sized[V any] struct {
 	bytes int64
 }
 
-func newCache[K comparable, V any](limitBytes int64) *cache[K, V] {
-	return &cache[K, V]{newer: map[K]sized[V]{}, limitBytes: limitBytes, shareBytes: limitBytes}
+func newLRU[K comparable, V any](limitBytes int64) *lru[K, V] {
+	return &lru[K, V]{newer: map[K]sized[V]{}, limitBytes: limitBytes, shareBytes: limitBytes}
 }
 
 // stretch lets c hold extraBytes beyond its share.
-func (c *cache[K, V]) stretch(extraBytes int64) {
+func (c *lru[K, V]) stretch(extraBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.limitBytes = c.shareBytes + extraBytes
 	c.makeRoom(0)
 }
 
-func (c *cache[K, V]) get(key K) (V, bool) {
+func (c *lru[K, V]) get(key K) (V, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entry, ok := c.newer[key]
@@ -46,7 +46,7 @@ func (c *cache[K, V]) get(key K) (V, bool) {
 	return entry.value, ok
 }
 
-func (c *cache[K, V]) put(key K, value V, bytes int64) {
+func (c *lru[K, V]) put(key K, value V, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.makeRoom(bytes)
@@ -57,7 +57,7 @@ func (c *cache[K, V]) put(key K, value V, bytes int64) {
 	c.newer[key] = sized[V]{value, bytes}
 }
 
-func (c *cache[K, V]) makeRoom(bytes int64) {
+func (c *lru[K, V]) makeRoom(bytes int64) {
 	for !c.fits(bytes) && len(c.newer)+len(c.older) > 0 {
 		if len(c.older) == 0 {
 			c.turn(make(map[K]sized[V], len(c.newer)), make([]K, 0, len(c.newer)))
@@ -68,15 +68,15 @@ func (c *cache[K, V]) makeRoom(bytes int64) {
 	}
 }
 
-func (c *cache[K, V]) fits(bytes int64) bool { return c.newerBytes+c.olderBytes+bytes <= c.limitBytes }
+func (c *lru[K, V]) fits(bytes int64) bool { return c.newerBytes+c.olderBytes+bytes <= c.limitBytes }
 
-func (c *cache[K, V]) turn(empty map[K]sized[V], noKeys []K) {
+func (c *lru[K, V]) turn(empty map[K]sized[V], noKeys []K) {
 	c.older, c.olderKeys, c.olderBytes = c.newer, c.newerKeys, c.newerBytes
 	c.newer, c.newerKeys, c.newerBytes = empty, noKeys, 0
 }
 
 // age drops what has not been used since the call before.
-func (c *cache[K, V]) age() {
+func (c *lru[K, V]) age() {
 	c.mu.Lock()
 	count := len(c.newer)
 	c.mu.Unlock()
@@ -89,13 +89,13 @@ func (c *cache[K, V]) age() {
 
 // hasRoom reports whether more can be put without pushing out what has been used since
 // the cache last aged.
-func (c *cache[K, V]) hasRoom() bool {
+func (c *lru[K, V]) hasRoom() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.newerBytes < c.limitBytes/8*7
 }
 
-func (c *cache[K, V]) bytes() int64 {
+func (c *lru[K, V]) bytes() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.newerBytes + c.olderBytes

@@ -1,0 +1,255 @@
+// Package cache lets any node serve the keys of a hot shard from pages that prove themselves.
+//
+// A cache holds the pages that its readers ask for, each with the lower levels of its opening. It computes a page's digest
+// itself, and checks the opening against the shard's data D_s. The read path joins that with a top opening, which it has checked
+// for the same data under a signed root. So whoever sent the page, the proof is good (R15). A cache needs no opening key, stores
+// nothing, and is no holder of the shard.
+//
+// Pages are found by D_s and not by epoch, so a cache fetches a state before it is sealed, and serves it from the
+// moment that it is. It asks only for the records that differ from those it has, of whichever shard and epoch those are.
+//
+// The package has both sides: a [Cache] also supplies other caches, from its pages or from the node's replicas.
+// It belongs to the node's loop, but for the methods that say otherwise.
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// Config describes a Cache.
+type Config struct {
+	Env     machine.Env
+	Self    wire.Peer
+	Params  scheme.Params
+	Checker *commitment.Checker
+	Store   *store.Store
+	// Sealed returns the replica that held key at an epoch, or ErrLater. It is called in jobs.
+	Sealed func(epoch uint64, key []byte) (Replica, error)
+	// MemoryBytes returns how much the cache may hold.
+	MemoryBytes func() int64
+	// Simulated says that readers are jobs of a simulation, and so must not block on a channel.
+	Simulated bool
+}
+
+// A Cache is a node's pages of other nodes' shards.
+type Cache struct {
+	cfg   Config
+	env   machine.Env
+	bases commitment.SlotBases
+
+	// These are shared with readers and jobs.
+	table     atomic.Pointer[[]*Shard]
+	byKey     atomic.Pointer[map[stateKey]*state]
+	values    longValues
+	age       atomic.Uint64 // in epochs
+	heldBytes atomic.Int64
+	counts    counters
+	inboxMu   sync.Mutex
+	inbox     []*waiter
+	waiters   atomic.Int64
+
+	states    []*state // oldest first
+	usedBytes int64
+	round     uint64
+	full      bool
+
+	queue   []*need // that nobody has been asked for
+	asks    []*ask
+	sources map[wire.Peer]*source
+	lastID  uint64
+	due     time.Duration
+
+	held      []*heldWant
+	supplying int
+	told      []Replica // the states of this node's shards that it has told caches of
+}
+
+type counters struct{ fetchedPages, fetchedBytes, suppliedPages, suppliedBytes, lies atomic.Uint64 }
+
+// Counts are totals since the Cache was made.
+type Counts struct {
+	FetchedPages, FetchedBytes uint64
+	// These count only what came from the node's replicas.
+	SuppliedPages, SuppliedBytes uint64
+	Lies                         uint64 // replies that failed their check
+	HeldBytes                    int64  // now
+}
+
+// New returns an empty Cache.
+func New(cfg Config) *Cache {
+	c := &Cache{cfg: cfg, env: cfg.Env, sources: map[wire.Peer]*source{}, due: never}
+	c.table.Store(new([]*Shard))
+	c.byKey.Store(&map[stateKey]*state{})
+	return c
+}
+
+// Counts returns the totals. Any goroutine may call it.
+func (c *Cache) Counts() Counts {
+	n := &c.counts
+	return Counts{n.fetchedPages.Load(), n.fetchedBytes.Load(), n.suppliedPages.Load(), n.suppliedBytes.Load(), n.lies.Load(), c.heldBytes.Load()}
+}
+
+func (c *Cache) shards() []*Shard { return *c.table.Load() }
+
+// Shards returns those that the node caches. Any goroutine may call it, and on a nil Cache.
+func (c *Cache) Shards() []*Shard {
+	if c == nil {
+		return nil
+	}
+	return c.shards()
+}
+
+// ShardOf returns the cached shard that has key, or nil. Any goroutine may call it, and on a nil Cache.
+func (c *Cache) ShardOf(key []byte) *Shard {
+	for _, s := range c.Shards() {
+		if page.Within(key, s.Lo, s.Hi) {
+			return s
+		}
+	}
+	return nil
+}
+
+// Notice takes a sealed epoch.
+func (c *Cache) Notice(m *wire.Notice) {
+	c.forgetTold(m)
+	if len(m.Cached) == 0 && len(c.shards()) == 0 {
+		return
+	}
+	c.age.Add(1)
+	table := make([]*Shard, len(m.Cached))
+	for i := range m.Cached {
+		table[i] = c.shardFor(&m.Cached[i].ShardState)
+	}
+	c.table.Store(&table)
+	for i, s := range table {
+		s.staleFences = s.staleFences || m.Epoch%stripEpochs == 0
+		c.sealed(s, &m.Cached[i].ShardState, m.Epoch)
+	}
+	if c.trim(); len(table) == 0 {
+		c.bases.Forget()
+		c.values.Clear()
+	}
+	c.pass()
+}
+
+// Assign takes what was granted since the newest epoch.
+func (c *Cache) Assign(m *wire.Assignment) {
+	for i := range m.Shards {
+		state := &m.Shards[i]
+		if !slices.Contains(state.Caches, c.cfg.Self) {
+			continue
+		}
+		s := c.shardFor(state)
+		c.table.Store(new(append(slices.DeleteFunc(slices.Clone(c.shards()), func(old *Shard) bool { return old.Shard == s.Shard }), s)))
+		if s.latest == nil {
+			c.sealed(s, state, m.Epoch)
+		}
+		c.needStrips(s)
+	}
+	c.pass()
+}
+
+// shardFor returns the Shard of a state. Both halves of a split go on from the pages of the whole.
+func (c *Cache) shardFor(state *wire.ShardState) *Shard {
+	s := &Shard{Route: state.Route(), Reads: new(atomic.Uint64), following: &following{staleFences: true}}
+	old := c.ShardOf(state.Lo)
+	switch {
+	case old == nil:
+	case old.Shard == s.Shard && bytes.Equal(old.Hi, s.Hi):
+		s.Reads, s.following = old.Reads, old.following
+		s.staleFences = s.staleFences || !slices.Equal(old.Caches, s.Caches)
+	default:
+		if s.latest = old.latest; old.fences != nil {
+			s.setFences(old.fences)
+		}
+	}
+	return s
+}
+
+// sealed moves s to its cut at an epoch.
+func (c *Cache) sealed(s *Shard, state *wire.ShardState, epoch uint64) {
+	cut := c.stateOf(wire.StateName{Shard: state.Shard, Seq: state.Cut.Seq, Epoch: epoch, Data: state.Data}, true)
+	if s.upcoming != nil && s.upcoming.name.Seq <= state.Cut.Seq {
+		s.upcoming = nil
+	}
+	if cut != s.latest {
+		s.previous, s.latest = s.latest, cut
+		c.follow(s, cut, s.previous.list())
+	}
+	c.needStrips(s)
+}
+
+// Receive takes a message of another node.
+func (c *Cache) Receive(from wire.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.WantPages:
+		c.onWant(from, m)
+	case *wire.SuppliedPages:
+		c.onSupplied(from, m)
+	case *wire.Upcoming:
+		c.onUpcoming(from, m)
+	}
+	c.pass()
+}
+
+// onUpcoming fetches a state that is about to be sealed, and on a home tells its group of it.
+func (c *Cache) onUpcoming(from wire.Peer, m *wire.Upcoming) {
+	i := slices.IndexFunc(c.shards(), func(s *Shard) bool { return s.Shard == m.State.Shard })
+	if i < 0 {
+		return
+	}
+	s := c.shards()[i]
+	group := s.groupOf(slices.Index(s.Caches, c.cfg.Self))
+	home := s.home(group)
+	if from != s.Primary && from != home || m.State.Epoch != wire.NoEpoch || m.State.Seq <= s.latest.name.Seq {
+		return
+	}
+	for i, p := range s.Caches {
+		if home == c.cfg.Self && p != home && s.groupOf(i) == group {
+			c.env.Send(p, m)
+		}
+	}
+	if next := c.stateOf(m.State, false); next != nil && next != s.upcoming && next != s.latest {
+		s.upcoming = next
+		c.follow(s, next, s.latest.list())
+	}
+}
+
+// maxFollowedPages is how many pages one need follows. They take a few milliseconds at each end.
+const maxFollowedPages = 128
+
+// follow fetches, as they are in a state, those of some pages that have lately been asked for.
+func (c *Cache) follow(s *Shard, to *state, pages pageList) {
+	var keys wire.KeyRange
+	count, since := 0, c.ago(followedEpochs)
+	end := func() {
+		if count > 0 {
+			c.needRange(to, wire.KeyRange{Lo: page.MaxKey(keys.Lo, s.Lo), Hi: page.MinBound(keys.Hi, s.Hi)}, false)
+		}
+		count = 0
+	}
+	for _, e := range overlapping(pages, s.keys()) {
+		if _, lacked := to.list().lacks(e.KeyRange); !lacked || e.read.Load() < since || to.rangeWith(e.Lo, false) != nil {
+			continue
+		}
+		if count == maxFollowedPages || !bytes.Equal(e.Lo, keys.Hi) || s.homeOf(e.Lo) != s.homeOf(keys.Lo) {
+			end()
+		}
+		if count++; count == 1 {
+			keys.Lo = e.Lo
+		}
+		keys.Hi = e.Hi
+	}
+	end()
+}

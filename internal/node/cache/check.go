@@ -1,0 +1,164 @@
+package cache
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/spare"
+)
+
+// This file is the one way by which anything enters the cache.
+
+var (
+	errUnasked     = errors.New("it is not what was asked for")
+	errBadOpenings = errors.New("its pages are not those of the shard's data")
+)
+
+var builders spare.List[builder]
+
+// check returns the pages of a reply for each want, unless anything in it is false. It runs in a job.
+func (c *Cache) check(a *ask, m *wire.SuppliedPages) ([][]*entry, error) {
+	if len(m.Supplies) != len(a.needs) {
+		return nil, errUnasked
+	}
+	b := builders.Get()
+	defer builders.Put(b)
+	defer func() { clear(b.heads[:cap(b.heads)]); clear(b.values[:cap(b.values)]) }()
+	b.params = c.cfg.Params
+	entries := make([][]*entry, len(a.needs))
+	var slots []commitment.OpenedSlot
+	var data *commitment.Point
+	for i := range m.Supplies {
+		supply, want, base := &m.Supplies[i], &a.message.Wants[i], a.bases[i]
+		if len(supply.Value) > 0 && (want.Kind != wire.WantsValue || sha256.Sum256(supply.Value) != a.needs[i].hash) {
+			return nil, errWrongValue
+		}
+		if !supply.Based {
+			base = nil
+		}
+		if data == nil || *data != want.State.Data {
+			data = &want.State.Data
+		}
+		for k := range supply.Pages {
+			sent := &supply.Pages[k]
+			if want.Kind != wire.WantsPages || !want.Keys.Overlaps(sent.Keys.Lo, sent.Keys.Hi) || len(slots) == maxReplyPages ||
+				k > 0 && (len(sent.Keys.Lo) == 0 || !slices.Equal(sent.Keys.Lo, supply.Pages[k-1].Keys.Hi)) ||
+				int64(sent.Slot) >= int64(c.cfg.Params.Slots()) || int64(want.State.Shard) >= int64(c.cfg.Params.Shards()) {
+				return nil, errUnasked
+			}
+			p, err := b.build(want.State.Shard, sent, base)
+			if err != nil {
+				return nil, err
+			}
+			e := &entry{heldPage: p, lower: commitment.Opening{A: sent.A, B: sent.B}, read: c.inheritRead(a.bases[i], sent.Keys)}
+			entries[i] = append(entries[i], e)
+			slots = append(slots, commitment.OpenedSlot{Shard: p.shard, Slot: p.slot, Data: data, Value: p.digest, Lower: e.lower})
+			c.counts.fetchedBytes.Add(uint64(len(sent.Records)))
+		}
+	}
+	if !c.cfg.Checker.CheckSlots(slots, &c.bases) {
+		return nil, errBadOpenings
+	}
+	c.counts.fetchedPages.Add(uint64(len(slots)))
+	return entries, nil
+}
+
+// inheritRead returns the entry.read of a page, given the older pages that were at hand.
+func (c *Cache) inheritRead(base pageList, keys wire.KeyRange) *atomic.Uint64 {
+	base = overlapping(base, keys)
+	if len(base) == 1 && slices.Equal(base[0].Lo, keys.Lo) {
+		return base[0].read
+	}
+	read := new(atomic.Uint64)
+	if len(base) == 0 {
+		read.Store(c.age.Load())
+	}
+	for _, e := range base {
+		read.Store(max(read.Load(), e.read.Load()))
+	}
+	return read
+}
+
+// take keeps what a checked reply has, and asks again for the rest.
+func (c *Cache) take(a *ask, m *wire.SuppliedPages, entries [][]*entry) error {
+	var states []*state
+	added := map[*state][]*entry{}
+	for i, n := range a.needs {
+		supply := &m.Supplies[i]
+		if s := c.ShardOf(n.keys.Lo); n.kind == wire.WantsStrips && len(supply.Fences) > 0 && s != nil && s.stripsNeed == n {
+			if !s.setFences(supply.Fences) {
+				return errUnasked
+			}
+			c.end(n, true)
+		} else if len(supply.Value) > 0 {
+			c.values.put(n.hash, supply.Value, c.age.Load())
+			c.usedBytes += int64(len(supply.Value))
+		} else if len(entries[i]) > 0 {
+			if added[n.state] == nil {
+				states = append(states, n.state)
+			}
+			added[n.state] = append(added[n.state], entries[i]...)
+		}
+	}
+	for _, s := range states {
+		c.install(s, added[s])
+	}
+	now := c.env.Now()
+	for i, n := range a.needs {
+		if lo := n.keys.Lo; n.ended {
+			continue
+		} else if c.met(n) {
+			c.end(n, true)
+		} else if !slices.Equal(lo, n.keys.Lo) {
+			n.began, n.since = now, now
+			c.hurry(n)
+		} else if len(entries[i]) == 0 && n.asked == a {
+			n.retryAt = a.sentAt + retryGap
+		}
+	}
+	c.requeue(a, func(i int) bool { return m.Supplies[i].Refused || c.tiresOf(a, a.needs[i]) })
+	if c.usedBytes > c.cfg.MemoryBytes() && !c.full {
+		c.trim()
+	}
+	return nil
+}
+
+// tiresOf reports whether a need leaves a source that has had nothing for it yet. It never leaves a home's deputy
+// for that. The members are then probably overrun, and all the caches would turn to them at once.
+func (c *Cache) tiresOf(a *ask, n *need) bool {
+	s, now := c.ShardOf(n.keys.Lo), c.env.Now()
+	if s == nil || now < n.since+emptyPatience {
+		return false
+	}
+	order, _ := s.sources(c.cfg.Self, n)
+	if !a.member && len(order) > 0 && order[0] == a.to {
+		c.source(a.to).restUntil = now + homeRest
+		return true
+	}
+	return a.member
+}
+
+// install shows checked pages to readers, and follows them into the later states that were fetched without them.
+func (c *Cache) install(s *state, entries []*entry) {
+	s.pages.Store(new(s.list().with(entries)))
+	for _, e := range entries {
+		if c.usedBytes += entryBytes; e.counted == 0 {
+			c.usedBytes += e.ownBytes()
+		}
+		if e.body.counted == 0 {
+			c.usedBytes += int64(cap(e.body.records))
+		}
+	}
+	c.heldBytes.Store(c.usedBytes)
+	for _, sh := range c.shards() {
+		if s == sh.previous {
+			c.follow(sh, sh.latest, pageList(nil).with(entries))
+		} else if s == sh.latest && sh.upcoming != nil {
+			c.follow(sh, sh.upcoming, pageList(nil).with(entries))
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package cache
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file asks sources for what the cache needs, and leaves those that are silent, slow or false.
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// A source has maxAsks requests to answer at most, so a slow one gets no more. A member has only one for whole
+	// pages, which then go to whichever member is free.
+	maxAsks = 3
+	// A request has needs up to the weight of askWeight, where one for whole pages has that of wholeWeight. One for a range of
+	// pages that the asker has an older version of weighs followWeight, and any other 1.
+	askWeight, wholeWeight, followWeight = 128, 64, 64
+	// A cache answers within holdTime, if only to say that it has nothing yet. A member may be overrun.
+	cachePatience, memberPatience = 2 * holdTime, time.Second
+	// The reply to a request is taken for askLife.
+	askLife = 3 * time.Second
+	// A silent source is asked for a sign of life once in probeGap. One that has lied is asked last for liarShun.
+	probeGap, liarShun = 500 * time.Millisecond, time.Minute
+	// A source that goes on having nothing for emptyPatience is left, and if it is a home, for homeRest.
+	emptyPatience, homeRest = 600 * time.Millisecond, 2 * time.Second
+	// retryGap is the pause after a source has had nothing yet.
+	retryGap = 5 * time.Millisecond
+)
+
+// A source is what the cache knows of a node that it asks.
+type source struct {
+	asks, whole int // that it has yet to answer
+	silent      bool
+	probedAt    time.Duration
+	liarUntil   time.Duration
+	restUntil   time.Duration // its deputy is asked until then
+}
+
+// An ask is a request that has not been answered.
+type ask struct {
+	to      wire.Peer
+	message wire.WantPages
+	needs   []*need
+	bases   []pageList // for each need
+	weight  int
+	whole   bool
+	member  bool
+	sentAt  time.Duration
+	dueAt   time.Duration // never once it is overdue
+}
+
+func (c *Cache) source(p wire.Peer) *source {
+	if c.sources[p] == nil {
+		c.sources[p] = new(source)
+	}
+	return c.sources[p]
+}
+
+// Due returns when Tick is next needed.
+func (c *Cache) Due() time.Duration { return c.due }
+
+// Tick lets time pass.
+func (c *Cache) Tick() {
+	if c.env.Now() >= c.due {
+		c.pass()
+	}
+}
+
+// PeerDown hints that a node is dead.
+func (c *Cache) PeerDown(p wire.Peer) {
+	if c.sources[p] == nil {
+		return
+	}
+	for _, a := range c.asks {
+		if a.to == p {
+			a.sentAt, a.dueAt = c.env.Now()-askLife, 0
+		}
+	}
+	c.source(p).silent = true
+	c.pass()
+}
+
+// pass does all that is due.
+func (c *Cache) pass() {
+	now := c.env.Now()
+	c.due = never
+	c.asks = slices.DeleteFunc(c.asks, func(a *ask) bool {
+		if now >= a.dueAt {
+			c.source(a.to).silent, a.dueAt = true, never
+			c.requeue(a, func(int) bool { return true })
+		}
+		if now >= a.sentAt+askLife {
+			c.forget(a)
+		}
+		return now >= a.sentAt+askLife
+	})
+	c.reviewHeld()
+	c.askAll(now)
+	for _, a := range c.asks {
+		c.due = min(c.due, a.dueAt, a.sentAt+askLife)
+	}
+	if len(c.shards())+len(c.asks) == 0 {
+		clear(c.sources)
+	}
+}
+
+func (c *Cache) forget(a *ask) {
+	s := c.source(a.to)
+	if s.asks--; a.whole {
+		s.whole--
+	}
+}
+
+// requeue has the needs that still wait for a asked for again, and of another source if this one has failed them.
+func (c *Cache) requeue(a *ask, failed func(i int) bool) {
+	for i, n := range a.needs {
+		if n.asked != a {
+			continue
+		}
+		if n.asked, c.queue = nil, append(c.queue, n); failed(i) {
+			n.passed, n.since = append(n.passed, a.to), c.env.Now()
+		}
+	}
+}
+
+// askAll sends each source that has room one request, with as many needs as fit.
+func (c *Cache) askAll(now time.Duration) {
+	var drafts []*ask
+	var waiting []*need
+	for i := 0; i < len(c.queue); i++ { // A need that ends may add another.
+		n := c.queue[i]
+		s := c.ShardOf(n.keys.Lo)
+		switch {
+		case n.ended:
+		case c.met(n):
+			c.end(n, true)
+		case s == nil || now >= n.began+needLife || c.find(&n.state.name) != n.state:
+			c.end(n, false)
+		case now < n.retryAt:
+			waiting, c.due = append(waiting, n), min(c.due, n.retryAt)
+		case s.fences == nil && n.kind != wire.WantsStrips || !c.draft(s, n, &drafts, now):
+			waiting, c.due = append(waiting, n), min(c.due, n.began+needLife)
+		}
+	}
+	c.queue = waiting
+	for _, a := range drafts {
+		c.env.Send(a.to, &a.message)
+	}
+	c.asks = append(c.asks, drafts...)
+}
+
+// choices returns the sources among which the first with room gets a need, and whether those are members.
+func (c *Cache) choices(s *Shard, n *need, now time.Duration) (peers []wire.Peer, members bool) {
+	order, caches := s.sources(c.cfg.Self, n)
+	var lastResort []wire.Peer
+	for i, p := range order {
+		src := c.source(p)
+		if src.silent && now >= src.probedAt+probeGap {
+			src.probedAt = now
+			c.env.Send(p, &wire.WantPages{})
+		}
+		switch {
+		case slices.Contains(n.passed, p), i == 0 && caches > 0 && now < src.restUntil:
+		case src.silent || now < src.liarUntil:
+			if i >= caches {
+				lastResort = append(lastResort, p)
+			}
+		case i < caches:
+			return order[i : i+1], false
+		default:
+			peers = append(peers, p)
+		}
+	}
+	if len(peers) == 0 {
+		return lastResort, true
+	}
+	return peers, true
+}
+
+// draft puts a need into a request, or ends it if no source is left. It reports false if the need has to wait.
+func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool {
+	peers, members := c.choices(s, n, now)
+	if len(peers) == 0 {
+		c.end(n, false)
+		return true
+	}
+	want, weight := wire.PageWant{Kind: n.kind, State: n.state.name, Keys: n.keys}, 1
+	var pages pageList
+	if n.kind == wire.WantsPages {
+		var base *state
+		if base, pages = c.baseFor(n.state, n.keys); base != nil {
+			want.Base, want.Held = new(base.name), wire.KeyRange{Lo: pages[0].Lo, Hi: pages[len(pages)-1].Hi}
+			weight = min(len(pages), followWeight)
+		} else if weight = wholeWeight; n.named != nil {
+			weight = wholeWeight / 16
+		}
+	}
+	whole := members && n.kind == wire.WantsPages && want.Base == nil
+	if !whole && n.kind != wire.WantsStrips {
+		peers = peers[:1] // Openings cost the primary least.
+	}
+	for _, p := range peers {
+		src := c.source(p)
+		i := slices.IndexFunc(*drafts, func(a *ask) bool { return a.to == p && a.whole == whole && a.weight+weight <= askWeight })
+		if i < 0 {
+			if src.asks >= maxAsks || whole && src.whole > 0 {
+				continue
+			}
+			i, *drafts = len(*drafts), append(*drafts, c.newAsk(p, members, whole, now))
+		}
+		a := (*drafts)[i]
+		a.message.Wants, a.needs, a.bases = append(a.message.Wants, want), append(a.needs, n), append(a.bases, pages)
+		a.weight, n.asked = a.weight+weight, a
+		return true
+	}
+	return false
+}
+
+func (c *Cache) newAsk(to wire.Peer, member, whole bool, now time.Duration) *ask {
+	if c.lastID == 0 {
+		c.lastID = c.env.Rand().Uint64() >> 32 // A reply to an earlier boot must not pass for a lie.
+	}
+	c.lastID++
+	a := &ask{to: to, message: wire.WantPages{ID: c.lastID}, whole: whole, member: member, sentAt: now, dueAt: now + cachePatience}
+	if member {
+		a.dueAt = now + memberPatience
+	}
+	src := c.source(to)
+	if src.asks++; whole {
+		src.whole++
+	}
+	return a
+}
+
+// onSupplied checks a reply in a job, and then takes what it has.
+func (c *Cache) onSupplied(from wire.Peer, m *wire.SuppliedPages) {
+	if src := c.sources[from]; src != nil {
+		src.silent = false
+	}
+	i := slices.IndexFunc(c.asks, func(a *ask) bool { return a.to == from && a.message.ID == m.ID })
+	if i < 0 {
+		return
+	}
+	a := c.asks[i]
+	c.asks = slices.Delete(c.asks, i, i+1)
+	var entries [][]*entry
+	var err error
+	c.env.Go(machine.Vital, func() { entries, err = c.check(a, m) }, func() {
+		if c.forget(a); err == nil {
+			err = c.take(a, m, entries)
+		}
+		if err != nil {
+			c.counts.lies.Add(1)
+			if src := c.source(from); c.env.Now() >= src.liarUntil {
+				c.env.Log().Warn("a node sent a cache what fails its check", "from", from, "error", err)
+				src.liarUntil = c.env.Now() + liarShun
+			}
+			c.requeue(a, func(int) bool { return true })
+		}
+		c.pass()
+	})
+}

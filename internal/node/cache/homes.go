@@ -1,0 +1,116 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file says from whom a cache gets each page.
+//
+// A shard's keys are cut into strips of as many pages each, and a few of its caches are homes, each of an even part of the
+// strips. Only a page's home asks the members for it. The homes are in the order in which clients divide the keys, so most of
+// a cache's pages are its own or a neighbour's. Caches that disagree on any of this only cause more copies.
+
+const (
+	maxStrips = 256
+	// maxHomes is the members' fan-out.
+	maxHomes = 16
+	// All caches ask for the strips again at each multiple of stripEpochs.
+	stripEpochs = 64
+)
+
+// A Shard is one that lists this node as a cache. Readers may use only its exported fields, and change only the count.
+type Shard struct {
+	wire.Route
+	Reads *atomic.Uint64 // since the read path last took them
+
+	*following
+}
+
+// following is what the loop knows of a cached shard. It outlasts a change of its route.
+type following struct {
+	latest, previous *state // the cuts of the newest epoch, and of the last in which it was different
+	upcoming         *state // nil unless the primary has told of one since
+	fences           [][]byte
+	stripsNeed       *need
+	staleFences      bool
+	readAhead        [maxStrips]bool // the strips that have been asked for whole
+}
+
+func (s *Shard) keys() wire.KeyRange { return wire.KeyRange{Lo: s.Lo, Hi: s.Hi} }
+
+func (s *Shard) homes() int { return min(maxHomes, len(s.Caches)) }
+
+// home returns the h'th home, which lies amid the caches of its group.
+func (s *Shard) home(h int) wire.Peer {
+	return s.Caches[(2*(h%s.homes())+1)*len(s.Caches)/(2*s.homes())]
+}
+
+// groupOf returns the number of the home that passes news on to the i'th cache.
+func (s *Shard) groupOf(i int) int { return (2*i + 1) * s.homes() / (2 * len(s.Caches)) }
+
+// stripOf returns the strip that holds key. There must be fences.
+func (s *Shard) stripOf(key []byte) int {
+	return max(0, sort.Search(len(s.fences), func(i int) bool { return bytes.Compare(s.fences[i], key) > 0 })-1)
+}
+
+func (s *Shard) strip(i int) wire.KeyRange {
+	keys := s.keys()
+	if i > 0 {
+		keys.Lo = s.fences[i]
+	}
+	if i+1 < len(s.fences) {
+		keys.Hi = s.fences[i+1]
+	}
+	return keys
+}
+
+// homeOf returns the number of key's home.
+func (s *Shard) homeOf(key []byte) int {
+	if len(s.fences) == 0 {
+		return 0
+	}
+	return s.stripOf(key) * s.homes() / len(s.fences)
+}
+
+// setFences takes those of some fences that lie in the shard, and reports whether they were well formed.
+func (s *Shard) setFences(fences [][]byte) bool {
+	if len(fences) > maxStrips || !slices.IsSortedFunc(fences, bytes.Compare) ||
+		slices.ContainsFunc(fences, func(f []byte) bool { return len(f) > page.MaxKeyBytes }) {
+		return false
+	}
+	inside := slices.DeleteFunc(slices.Clone(fences), func(f []byte) bool { return bytes.Compare(f, s.Lo) <= 0 || !page.Below(f, s.Hi) })
+	s.fences = append([][]byte{s.Lo}, slices.CompactFunc(inside, bytes.Equal)...)
+	s.fences, s.readAhead = s.fences[:min(len(s.fences), maxStrips)], [maxStrips]bool{}
+	return true
+}
+
+// sources returns whom self asks for a need, best first, and how many of those are caches.
+// If a home fails, the next stands in for it, so that the members still send each page once.
+func (s *Shard) sources(self wire.Peer, n *need) (order []wire.Peer, caches int) {
+	home := s.homeOf(n.keys.Lo)
+	if n.kind == wire.WantsStrips {
+		home = s.groupOf(slices.Index(s.Caches, self))
+	}
+	for i := 0; i < 2 && !n.direct && s.home(home+i) != self; i++ {
+		order = append(order, s.home(home+i))
+	}
+	caches = len(order)
+	if s.Primary != 0 {
+		order = append(order, s.Primary)
+	}
+	if n.state.name.Epoch == wire.NoEpoch {
+		return order, caches // Only the primary keeps a state that it has told of.
+	}
+	for _, p := range s.Members {
+		if p != s.Primary {
+			order = append(order, p)
+		}
+	}
+	return order, caches
+}

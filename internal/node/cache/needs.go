@@ -1,0 +1,208 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file lists what the cache lacks, so that each thing is fetched once for all who want it.
+
+// needLife is how long a need is tried. Its readers have long asked elsewhere by then.
+const needLife = 2 * time.Second
+
+// maxQueued bounds the needs that wait for a source.
+const maxQueued = 1 << 13
+
+// A need is something to fetch.
+type need struct {
+	kind  wire.WantKind
+	state *state
+	keys  wire.KeyRange // what is left of them
+	hash  valueHash     // of the value that is needed
+	named *keyNeed      // its place in state.keys, if it is for one key
+	// direct says that another cache takes this one for the home, so only members are asked.
+	direct  bool
+	began   time.Duration
+	since   time.Duration // when it came to its present source
+	waiters []*waiter
+
+	asked   *ask          // that it waits for, or nil
+	passed  []wire.Peer   // the sources that have failed it
+	retryAt time.Duration // before which it is not asked for again
+	ended   bool
+}
+
+type keyNeed struct {
+	key    string
+	kind   wire.WantKind
+	direct bool
+}
+
+// A waiter is a reader that lacks a page or a value.
+type waiter struct {
+	name wire.StateName
+	key  []byte
+	done chan struct{}
+}
+
+func (c *Cache) release(w *waiter) {
+	c.waiters.Add(-1)
+	close(w.done)
+}
+
+// only returns the range of one key. That of the longest keys is no valid bound, and needs none: it is only compared.
+func only(key []byte) wire.KeyRange { return wire.KeyRange{Lo: key, Hi: append(slices.Clip(key), 0)} }
+
+// rangeWith returns an open need for a range that has key, or nil.
+func (s *state) rangeWith(key []byte, direct bool) *need {
+	for _, n := range s.ranges {
+		if (n.direct || !direct) && n.keys.Has(key) {
+			return n
+		}
+	}
+	return nil
+}
+
+func (c *Cache) add(n *need) *need {
+	n.began, n.since, c.queue = c.env.Now(), c.env.Now(), append(c.queue, n)
+	if s := c.ShardOf(n.keys.Lo); s != nil && n.kind != wire.WantsStrips {
+		n.direct = n.direct || s.home(s.homeOf(n.keys.Lo)) == c.cfg.Self && s.fences != nil
+	}
+	return n
+}
+
+func (c *Cache) needRange(s *state, keys wire.KeyRange, direct bool) *need {
+	n := c.add(&need{state: s, keys: keys, direct: direct})
+	s.ranges = append(s.ranges, n)
+	return n
+}
+
+func (c *Cache) needKey(s *state, name keyNeed) *need {
+	n := s.keys[name]
+	if n == nil {
+		n = c.add(&need{kind: name.kind, state: s, keys: only([]byte(name.key)), named: &name, direct: name.direct})
+		s.keys[name] = n
+	}
+	return n
+}
+
+func (c *Cache) needStrips(s *Shard) {
+	if (s.staleFences || s.fences == nil) && (s.stripsNeed == nil || s.stripsNeed.ended) {
+		s.stripsNeed, s.staleFences = c.add(&need{kind: wire.WantsStrips, state: s.latest, keys: s.keys()}), false
+	}
+}
+
+// demand returns the need for what s lacks to prove key, or nil if that is nothing or cannot be fetched.
+func (c *Cache) demand(s *state, key []byte, direct bool) *need {
+	sh := c.ShardOf(key)
+	if sh == nil || c.full || len(c.queue) >= maxQueued {
+		return nil
+	}
+	c.needStrips(sh)
+	if e := s.list().find(key); e != nil {
+		hash, lacked := c.lacksValue(e, key)
+		if !lacked {
+			return nil
+		}
+		n := c.needKey(s, keyNeed{string(key), wire.WantsValue, direct})
+		n.hash = hash
+		return n
+	}
+	if n := s.rangeWith(key, direct); n != nil {
+		return n
+	}
+	// A page's neighbours will probably be read too, and on its home they cost little more than it does alone.
+	if sh.fences != nil && (s == sh.latest || s == sh.previous) && sh.home(sh.homeOf(key)) == c.cfg.Self {
+		if i := sh.stripOf(key); !sh.readAhead[i] {
+			sh.readAhead[i] = true
+			if base, _ := c.baseFor(s, only(key)); base == nil {
+				return c.needRange(s, sh.strip(i), true)
+			}
+		}
+	}
+	return c.needKey(s, keyNeed{string(key), wire.WantsPages, direct})
+}
+
+// lacksValue reports whether key has a record in e whose value is nowhere at hand.
+func (c *Cache) lacksValue(e *entry, key []byte) (_ valueHash, lacked bool) {
+	i := e.search(key)
+	if i == len(e.starts) || !bytes.Equal(e.record(i).key(), key) {
+		return valueHash{}, false
+	}
+	_, held := c.valueOf(e.record(i))
+	return valueHash(e.record(i)), !held
+}
+
+// takeInbox turns the readers' misses into needs.
+func (c *Cache) takeInbox() {
+	c.inboxMu.Lock()
+	inbox := c.inbox
+	c.inbox = nil
+	c.inboxMu.Unlock()
+	for _, w := range inbox {
+		c.await(c.stateOf(w.name, true), w)
+	}
+	c.pass()
+}
+
+// await gives a waiter to the need for what it lacks, or else lets it go.
+func (c *Cache) await(s *state, w *waiter) {
+	if n := c.demand(s, w.key, false); n != nil {
+		n.waiters = append(n.waiters, w)
+	} else {
+		c.release(w)
+	}
+}
+
+// met narrows n to what is still missing, and reports whether that is nothing.
+func (c *Cache) met(n *need) bool {
+	switch n.kind {
+	case wire.WantsValue:
+		_, held := c.values.get(n.hash, c.age.Load())
+		return held
+	case wire.WantsPages:
+		rest, lacked := n.state.list().lacks(n.keys)
+		if lacked {
+			n.keys = rest
+		}
+		return !lacked || len(rest.Lo) > page.MaxKeyBytes
+	}
+	return false
+}
+
+// end closes a need. If it was met, its readers may go on to need a value.
+func (c *Cache) end(n *need, met bool) {
+	if n.ended {
+		return
+	}
+	if n.ended, n.asked = true, nil; n.named != nil {
+		delete(n.state.keys, *n.named)
+	} else {
+		n.state.ranges = slices.DeleteFunc(n.state.ranges, func(other *need) bool { return other == n })
+	}
+	for _, w := range n.waiters {
+		if met && n.kind == wire.WantsPages {
+			c.await(n.state, w)
+		} else {
+			c.release(w)
+		}
+	}
+}
+
+// hurry follows a reply that had only the start of a range. Its readers do not wait for all the pages before their own.
+func (c *Cache) hurry(n *need) {
+	waiters := n.waiters
+	n.waiters = nil
+	for _, w := range waiters {
+		if n.state.list().find(w.key) != nil {
+			c.await(n.state, w)
+		} else {
+			own := c.needKey(n.state, keyNeed{string(w.key), wire.WantsPages, n.direct})
+			own.waiters = append(own.waiters, w)
+		}
+	}
+}

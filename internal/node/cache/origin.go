@@ -1,0 +1,218 @@
+package cache
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file has the two places from which pages are supplied: a replica, and the cache itself.
+
+// ErrLater means that a node does not have a state yet.
+var ErrLater = errors.New("the state has not come yet")
+
+var errNotHeld = errors.New("the node does not have that state")
+
+// A place is a page without its records.
+type place struct {
+	wire.KeyRange
+	shard, slot uint32
+	digest      scheme.Scalar
+}
+
+// An origin is one state of a shard, or a part of one.
+type origin interface {
+	// place returns that of the page that holds key, if the origin has it. The other methods are given only such keys.
+	place(key []byte) (place, bool)
+	heads(key []byte) (*page.Page, error)
+	// encode lends yield each of some ascending records, with its value if that is short.
+	encode(records []page.Record, yield func(record)) error
+	// recordBytes returns about the size of what it lends.
+	recordBytes() int
+	value(key []byte) ([]byte, error)
+	// open gives each page its opening.
+	open(pages []*wire.ProvenPage) error
+	// fences returns where the strips start, or nil.
+	fences() [][]byte
+}
+
+// A Replica is one state of a shard that the node holds.
+type Replica struct {
+	Version *store.Version
+	commitment.State
+	// Failed is told of an error in reading a sealed state. It is nil if the state is not sealed.
+	Failed func(error)
+}
+
+type replicaOrigin struct {
+	Replica
+	store *store.Store
+}
+
+func (o *replicaOrigin) failed(err error) error {
+	if err != nil && o.Failed != nil {
+		o.Failed(err)
+	}
+	return err
+}
+
+func (o *replicaOrigin) place(key []byte) (place, bool) {
+	v := o.Version
+	if lo, hi := v.Range(); !page.Within(key, lo, hi) {
+		return place{}, false
+	}
+	i := v.PageOf(key)
+	info := v.PageInfo(i)
+	return place{wire.KeyRange{Lo: info.Lo, Hi: v.PageEnd(i)}, v.Shard(), info.Slot, info.Digest}, true
+}
+
+func (o *replicaOrigin) heads(key []byte) (*page.Page, error) {
+	_, p, err := o.store.Page(o.Version, key)
+	return p, o.failed(err)
+}
+
+// maxInlineMeanBytes is the mean size of a shard's records beyond which its pages go without values. A reader would wait
+// for too many others.
+const maxInlineMeanBytes = 2 << 10
+
+func (o *replicaOrigin) meanBytes() int { return int(o.Version.Bytes() / max(1, o.Version.Records())) }
+
+func (o *replicaOrigin) recordBytes() int {
+	if o.meanBytes() > maxInlineMeanBytes {
+		return 2 * recordHeadBytes
+	}
+	return recordHeadBytes + o.meanBytes()
+}
+
+func (o *replicaOrigin) encode(records []page.Record, yield func(record)) error {
+	var r record
+	if o.meanBytes() > maxInlineMeanBytes {
+		for i := range records {
+			r = appendRecord(r[:0], &records[i], leftOut, nil)
+			yield(r)
+		}
+		return nil
+	}
+	left := records
+	return o.failed(o.store.EachValue(o.Version, records, func(value []byte) bool {
+		if len(value) > maxInlineBytes {
+			r = appendRecord(r[:0], &left[0], leftOut, nil)
+		} else {
+			r = appendRecord(r[:0], &left[0], uint16(len(value)), value)
+		}
+		left = left[1:]
+		yield(r)
+		return true
+	}))
+}
+
+func (o *replicaOrigin) value(key []byte) ([]byte, error) {
+	p, err := o.heads(key)
+	if err != nil {
+		return nil, err
+	}
+	r := p.Cell(p.Find(key)).Record
+	if !bytes.Equal(r.Key, key) {
+		return nil, errNotHeld
+	}
+	value, err := o.store.Value(o.Version, r)
+	return value, o.failed(err)
+}
+
+func (o *replicaOrigin) open(pages []*wire.ProvenPage) error {
+	pages = slices.SortedFunc(slices.Values(pages), func(a, b *wire.ProvenPage) int { return cmp.Compare(a.Slot, b.Slot) })
+	requests := []commitment.Request{{State: o.State, Values: o.Version.Values()}}
+	r := &requests[0]
+	for _, p := range pages {
+		r.Slots = append(r.Slots, p.Slot)
+	}
+	if commitment.OpenAll(requests); r.Err != nil && o.Failed != nil {
+		commitment.OpenSlowly(r)
+	}
+	if r.Err != nil {
+		return o.failed(r.Err)
+	}
+	for i, p := range pages {
+		p.A, p.B = r.Openings[i].A, r.Openings[i].B
+	}
+	return nil
+}
+
+func (o *replicaOrigin) fences() [][]byte {
+	pages := o.Version.SlotsUsed()
+	fences := make([][]byte, min(pages, maxStrips))
+	for i := range fences {
+		fences[i] = o.Version.Dir().Fence(i * pages / len(fences))
+	}
+	return fences
+}
+
+type cacheOrigin struct {
+	cache  *Cache
+	pages  pageList
+	strips [][]byte
+}
+
+func (o *cacheOrigin) place(key []byte) (place, bool) {
+	e := o.pages.find(key)
+	if e == nil {
+		return place{}, false
+	}
+	touch(e.read, o.cache.age.Load())
+	return place{e.KeyRange, e.shard, e.slot, e.digest}, true
+}
+
+func (o *cacheOrigin) heads(key []byte) (*page.Page, error) {
+	e := o.pages.find(key)
+	return e.heads(make([]page.Record, 0, len(e.starts))), nil
+}
+
+func (o *cacheOrigin) recordBytes() int {
+	if len(o.pages) == 0 {
+		return recordHeadBytes
+	}
+	e := o.pages[len(o.pages)/2]
+	return len(e.body.records) / max(1, len(e.starts))
+}
+
+func (o *cacheOrigin) encode(records []page.Record, yield func(record)) error {
+	var e *entry
+	at := 0
+	for i := range records {
+		key := records[i].Key
+		if at++; e == nil || at >= len(e.starts) || !bytes.Equal(e.record(at).key(), key) {
+			e = o.pages.find(key)
+			at = e.search(key)
+		}
+		r := e.record(at)
+		yield(r[:r.size()])
+	}
+	return nil
+}
+
+func (o *cacheOrigin) value(key []byte) ([]byte, error) {
+	e := o.pages.find(key)
+	i := e.search(key)
+	if i == len(e.starts) || !bytes.Equal(e.record(i).key(), key) {
+		return nil, errNotHeld
+	}
+	value, _ := o.cache.valueOf(e.record(i))
+	return value, nil
+}
+
+func (o *cacheOrigin) open(pages []*wire.ProvenPage) error {
+	for _, p := range pages {
+		e := o.pages.find(p.Keys.Lo)
+		p.A, p.B = e.lower.A, e.lower.B
+	}
+	return nil
+}
+
+func (o *cacheOrigin) fences() [][]byte { return o.strips }

@@ -1,0 +1,235 @@
+package reads
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/cache"
+	"github.com/shardroot/shardroot/internal/node/proving"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/line"
+)
+
+// This file answers for the shards that the node caches, and gives the caches of its own shards their states.
+// Package cache knows only states. Which state an epoch has, and its top opening, is decided here.
+
+// isCached reports whether key is the cache's to answer for at an epoch.
+func (s *Service) isCached(epoch uint64, key []byte) bool {
+	if s.cfg.Cache.ShardOf(key) == nil {
+		return false
+	}
+	state, i := s.view.Load().spanOf(epoch, key) // The node may have held the key, in a shard that has since split.
+	return i < 0 || s.cfg.Replica(state.layout[i].shard) == nil
+}
+
+func (s *Service) cachedShard(shard uint32) *cache.Shard {
+	all := s.cfg.Cache.Shards()
+	if i := slices.IndexFunc(all, func(c *cache.Shard) bool { return c.Shard == shard }); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
+
+func cachedCutOf(epoch uint64, sealed *wire.SealedShard) cache.Cut {
+	return cache.Cut{
+		StateName: wire.StateName{Shard: sealed.Shard, Seq: sealed.Cut.Seq, Epoch: epoch, Data: sealed.Data},
+		Lo:        bytes.Clone(sealed.Lo), Hi: bytes.Clone(sealed.Hi), Top: commitment.Opening{A: sealed.TopA, B: sealed.TopB},
+	}
+}
+
+// fetchedCuts has those of the epochs from before the node cached a shard.
+type fetchedCuts struct {
+	asking sync.Mutex // All of a new cache's readers want the same few.
+	mu     sync.RWMutex
+	cuts   map[uint64][]cache.Cut
+}
+
+// maxFetchedEpochs is more than a window has.
+const maxFetchedEpochs = 1024
+
+func cutWith(cuts []cache.Cut, key []byte) *cache.Cut {
+	for i := range cuts {
+		if page.Within(key, cuts[i].Lo, cuts[i].Hi) {
+			return &cuts[i]
+		}
+	}
+	return nil
+}
+
+// knownCut returns the checked cut that had a cached key at an epoch, or nil if memory lacks it.
+func (s *Service) knownCut(v *view, epoch uint64, key []byte) *cache.Cut {
+	if state := v.state(epoch); state != nil && state.tops.passed.Load() {
+		if cut := cutWith(state.cached, key); cut != nil {
+			return cut
+		}
+	}
+	s.fetched.mu.RLock()
+	defer s.fetched.mu.RUnlock()
+	return cutWith(s.fetched.cuts[epoch], key)
+}
+
+// cachedCut is knownCut, which asks a sealer if it must and may.
+func (s *Service) cachedCut(waits patience, epoch uint64, key []byte) (*cache.Cut, error) {
+	v, f := s.view.Load(), &s.fetched
+	gone := s.provable(v, epoch)
+	if cut := s.knownCut(v, epoch, key); cut != nil && gone == nil {
+		return cut, nil
+	} else if waits != anyWait {
+		return nil, ErrAlone
+	} else if gone != nil {
+		return nil, s.orArchived(gone, epoch, key)
+	}
+	if !s.overdue(v) { // Readers must not queue for silent sealers.
+		f.asking.Lock()
+		defer f.asking.Unlock()
+	}
+	if cut := s.knownCut(v, epoch, key); cut != nil {
+		return cut, nil
+	}
+	c, err := s.fetchCut(v, epoch, key)
+	if err != nil {
+		return nil, err
+	}
+	cut := cache.Cut{StateName: wire.StateName{Shard: c.shard, Seq: c.seq, Epoch: epoch, Data: c.data}, Lo: c.lo, Hi: c.hi, Top: c.top}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.cuts == nil || len(f.cuts) >= maxFetchedEpochs {
+		f.cuts = map[uint64][]cache.Cut{}
+	}
+	f.cuts[epoch] = append(slices.Clip(f.cuts[epoch]), cut)
+	return &cut, nil
+}
+
+// cacheLags reports whether the cache has key's page for the epoch before the newest, and is still fetching it for that.
+func (s *Service) cacheLags(v *view, key []byte) bool {
+	if len(v.latest().cached) == 0 || v.epoch == 0 {
+		return false
+	}
+	newer := cutWith(v.latest().cached, key)
+	if newer == nil || s.cfg.Cache.Has(newer, key) {
+		return false
+	}
+	older := s.knownCut(v, v.epoch-1, key)
+	return older != nil && s.cfg.Cache.Follows(older, key) && s.provable(v, older.Epoch) == nil
+}
+
+func (s *Service) cachedAtHand(epoch uint64, key []byte) bool {
+	if s.cfg.Cache.ShardOf(key) == nil {
+		return false
+	}
+	cut := s.knownCut(s.view.Load(), epoch, key)
+	return cut != nil && s.cfg.Cache.Has(cut, key)
+}
+
+// A cachedKey is a lookup in the cache.
+type cachedKey struct {
+	cut *cache.Cut
+	cache.Found
+	missed bool
+	wait   cache.Wait
+}
+
+// lookInCache finds what proves a key, or has it fetched.
+func (s *Service) lookInCache(waits patience, c *cachedKey, epoch uint64, key []byte) (err error) {
+	if c.cut, err = s.cachedCut(waits, epoch, key); err != nil {
+		return err
+	}
+	if c.missed = !s.cfg.Cache.Look(c.cut, key, &c.Found); c.missed && waits != anyWait {
+		return ErrAlone
+	} else if c.missed {
+		c.wait = s.cfg.Cache.Fetch(c.cut, key)
+	}
+	return nil
+}
+
+// awaitCache waits for all that lookInCache has had fetched.
+func (s *Service) awaitCache(wanted []wantedSlot, lookups []proving.Lookup) {
+	for i := range wanted {
+		if w := &wanted[i]; w.err == nil && w.cached.missed {
+			if w.cached.wait.Wait(); !s.cfg.Cache.Look(w.cached.cut, lookups[i].Key, &w.cached.Found) {
+				w.err = cache.ErrMissing
+			}
+		}
+	}
+}
+
+// endCachedRead counts a read of a cached shard, and returns the refusal for its error, if any.
+func (s *Service) endCachedRead(waits patience, cut *cache.Cut, key []byte, err error) error {
+	if err != nil && (isPutOff(err) || waits == noWait) {
+		return s.failedWithin(waits, source{}, key, err)
+	}
+	if cached := s.cfg.Cache.ShardOf(key); cached != nil {
+		cached.Reads.Add(1)
+	}
+	if err == nil {
+		return nil
+	} else if refusal, ok := errors.AsType[*httpwire.Error](err); ok {
+		return refusal
+	}
+	v, code := s.view.Load(), httpwire.Unavailable
+	if gone := s.provable(v, cut.Epoch); gone != nil {
+		return s.orArchived(gone, cut.Epoch, key)
+	} else if errors.Is(err, line.ErrBusy) {
+		code = httpwire.Overloaded
+	}
+	return s.elsewhere(key, nil, code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err)
+}
+
+var errLongRange = errors.New("a cache serves only short ranges")
+
+// cachedRange is Range for a cached shard. It holds no turn, since it may wait for pages.
+func (s *Service) cachedRange(dst []byte, epoch uint64, q proof.Question) ([]byte, error) {
+	cut, err := s.cachedCut(anyWait, epoch, q.First())
+	if err != nil {
+		return nil, err
+	}
+	// An export would pass the whole shard through every cache.
+	if q.Limit > proving.MaxShortRange {
+		err = errLongRange
+	} else if dst, err = s.cfg.Cache.Shard(cut).Range(dst, q); err == nil {
+		s.proofs.Add(1)
+	}
+	return dst, s.endCachedRead(anyWait, cut, q.First(), err)
+}
+
+// cachedDiff is Diff for a cached shard.
+func (s *Service) cachedDiff(dst []byte, since, epoch uint64, spans []proof.Span, keysOnly bool) ([]byte, error) {
+	first := spans[0].Start
+	newer, err := s.cachedCut(anyWait, epoch, first)
+	if err != nil {
+		return nil, err
+	}
+	older, err := s.cachedCut(anyWait, since, first)
+	if err != nil {
+		return nil, err
+	}
+	if dst, err = s.cfg.Cache.Shard(newer).Diff(dst, s.cfg.Cache.Shard(older), spans, newer.Hi, keysOnly); err == nil {
+		s.proofs.Add(1)
+	}
+	return dst, s.endCachedRead(anyWait, newer, first, err)
+}
+
+// SealedReplica returns the replica that held key at an epoch, for the shard's caches. It may wait for the disk and a sealer.
+func (s *Service) SealedReplica(epoch uint64, key []byte) (cache.Replica, error) {
+	v := s.view.Load()
+	if v.empty() || epoch > v.epoch || epoch == v.epoch && v.holding(key) != nil && s.late(v, key) {
+		return cache.Replica{}, cache.ErrLater
+	}
+	src, err := s.source(epoch, key)
+	if err != nil {
+		return cache.Replica{}, err
+	}
+	failed := func(err error) {
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, commitment.ErrMismatch) {
+			_ = s.failed(src, key, err) // Only the report of the damage matters.
+		}
+	}
+	return cache.Replica{Version: src.state, State: commitment.State{Prover: src.prover, Seq: src.seq, Data: src.data}, Failed: failed}, nil
+}

@@ -1,0 +1,102 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+func serversOf(s *ledger.Shard) []wire.Peer { return slices.Concat(s.Members, s.Caches) }
+
+// askedWorld has 240 small machines with large shards. The readers of the first hot ones each want
+// so many reads a second, of which a member serves byMember and a cache byCache. What is not served waits.
+func askedWorld(t *testing.T, hot uint32, asked, byMember, byCache float64) *world {
+	w := newWorld(t, 240, 512)
+	for i := range w.loads {
+		w.loads[i].Bytes = 85e6
+	}
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{MachinePercent: uint8(35 + 10*oneIf(p%8 > 0))} }
+	w.run(2 * settleEpochs)
+	backlogs, countedAt := make([]float64, hot), make([]uint64, hot)
+	w.heat = func(p wire.Peer) (heat []wire.Heat) {
+		for number := range hot {
+			s, most := w.Shard(number), byCache
+			serving := s.Caches
+			if len(serving) == 0 {
+				serving, most = []wire.Peer{s.Primary}, byMember
+			}
+			if countedAt[number] != w.Epoch {
+				backlogs[number], countedAt[number] = max(0, backlogs[number]+asked-most*float64(len(serving))), w.Epoch
+			}
+			h, waits := wire.Heat{Shard: number}, backlogs[number] > 0
+			if slices.Contains(serving, p) {
+				if h.ReadsPerSecond = uint32(asked) / uint32(len(serving)); waits {
+					h.ReadsPerSecond, h.Overrun = uint32(most), true
+				}
+			}
+			if slices.Contains(serversOf(s), p) {
+				heat = append(heat, h)
+			}
+		}
+		return heat
+	}
+	return w
+}
+
+func TestOneOverrunHolderOfASmallShardDoesNotBringAllCaches(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 240, 512)
+	w.run(2 * settleEpochs)
+	w.heat = func(p wire.Peer) []wire.Heat {
+		if p != w.Shard(0).Primary {
+			return nil
+		}
+		return []wire.Heat{{ReadsPerSecond: 700, Overrun: true}}
+	}
+	if w.run(calmEpochs / 2); len(w.Shard(0).Caches) == 0 || len(w.Shard(0).Caches) >= overrunGrowth {
+		t.Errorf("got %d caches, want some, and under %d", len(w.Shard(0).Caches), overrunGrowth)
+	}
+}
+
+func TestCachesThatAreSlowerThanTheMembersGetASecondWave(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 1, 50_000, 8000, 2500)
+	if w.run(3); len(w.Shard(0).Caches) < 30 {
+		t.Errorf("got %d caches once the first were overrun, want at least 30", len(w.Shard(0).Caches))
+	}
+}
+
+func TestShardsThatTurnHotTogetherGetDifferentCaches(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 2, 25_000, 700, 2500)
+	w.run(1)
+	both := slices.Sorted(slices.Values(slices.Concat(w.Shard(0).Caches, w.Shard(1).Caches)))
+	if copies, machines := len(both), len(slices.Compact(both)); copies != 2*(overrunGrowth-1) || machines != copies {
+		t.Errorf("got %d caches on %d machines, want %d on as many", copies, machines, 2*(overrunGrowth-1))
+	}
+}
+
+func TestCachesOutlastAFullStop(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 1, 50_000, 700, 2500)
+	w.run(6)
+	caches := w.Shard(0).Caches
+	var all []wire.Peer
+	for p := range wire.Peer(240) {
+		all = append(all, p+1)
+	}
+	w.heat = nil
+	w.stop(all...)
+	w.changeLeader()
+	w.run(2 * learnerSilence)
+	w.start(all...)
+	w.run(learnerSilence)
+	if got := w.Shard(0).Caches; !slices.Equal(got, caches) {
+		t.Errorf("%d of %d caches are left before their readers can be back", len(got), len(caches))
+	}
+	if w.run(10 * calmEpochs); len(w.Shard(0).Caches) > 0 {
+		t.Errorf("nobody reads the shard, and it has %d caches", len(w.Shard(0).Caches))
+	}
+}

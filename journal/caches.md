@@ -1,0 +1,3 @@
+# Caches of proven pages
+
+These replace [mirrors](mirrors.md).

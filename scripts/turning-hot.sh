@@ -1,0 +1,80 @@
+#!/usr/bin/env bash
+# Turns one full shard hot among nodes of one core each, beside a steady load on all shards. It prints a line of JSON for each case.
+#
+#   scripts/turning-hot.sh PROGRAM CASE...
+#
+# A CASE is a number of reads a second. It may end in :zipf, in :epochs (ten of them), or in :kill, :slow or :primary, which
+# half-way through kill a cache, stop one for 80 ms in every 100, or kill the shard's primary. Each case has a shard of its own.
+# LOADER is the program that sends the loads, by default the same. The nodes have NODE_CORES from FIRST_CORE on, and the
+# sealers and the loads the next LOAD_CORES. LOGS names a file in which to keep the logs. It needs Linux, curl and jq.
+set -euo pipefail
+program=$(realpath "$1")
+shift
+: "${PORT:=7400}" "${NODES:=12}" "${FIRST_CORE:=0}" "${LOAD_CORES:=12}" "${SHARDS:=48}" "${RECORDS:=200000}" "${RATE:=10000}"
+: "${HOT_RECORDS:=366000}" "${DURATION_S:=16}" "${NODE_CORES:=$NODES}" "${MEMORY:=2GiB}"
+last_core=$((FIRST_CORE + NODE_CORES + LOAD_CORES - 1))
+load_cores=$((FIRST_CORE + NODE_CORES))-$last_core work=$(mktemp -d) nodes=()
+stop() {
+	kill -CONT "${nodes[@]}" 2>/dev/null || true
+	kill "$dev" && { wait "$dev" || true; }
+	[ -z "${LOGS:-}" ] || find "$work/c" -maxdepth 2 -name '*log' -type f -exec cat {} + >"$LOGS"
+	rm -rf "$work"
+}
+trap stop EXIT
+
+# shellcheck disable=SC2086 # DEV_FLAGS holds several words.
+taskset -c "$FIRST_CORE-$last_core" "$program" dev --dir "$work/c" --port "$PORT" --nodes "$NODES" --cores 1 --memory "$MEMORY" \
+	--shards "$SHARDS" --max-shards "$SHARDS" --shard-numbers $((SHARDS + 1)) --slots 4096 --page-records 160 --no-merges ${DEV_FLAGS:-} >"$work/out" &
+dev=$!
+until grep -qs '^ready' "$work/out"; do
+	kill -0 $dev
+	sleep 0.2
+done
+pids() { jq -r ".[] | select(.role == \"$1\") | .pid" "$work/c/processes.json"; }
+mapfile -t nodes < <(pids node)
+for i in "${!nodes[@]}"; do taskset -apc $((FIRST_CORE + i % NODE_CORES)) "${nodes[i]}" >/dev/null; done
+for pid in $(pids sealer); do taskset -apc "$load_cores" "$pid" >/dev/null; done
+
+bench=(taskset -c "$load_cores" "${LOADER:-$program}" bench --config "$work/c/client.json" --json --verify 0.01)
+steady=("${bench[@]}" --seed 1 --records "$RECORDS" --sorted --batched)
+hot() { "${bench[@]}" --load hot-shard --records "$HOT_RECORDS" --hex --prefix "$(printf %02x $((37 * round % 256)))808080" --seed $((round + 1)) "$@"; }
+"${steady[@]}" --duration 0 >/dev/null
+for round in $(seq $#); do hot --duration 0 >/dev/null & done
+wait $(jobs -p | grep -vx $dev)
+
+node_urls() { curl -s "http://127.0.0.1:$PORT/v1/map" | jq -r '.nodes[].url // empty'; }
+mapfile -t urls < <(node_urls)
+# These print the route of the shard that has turned hot last, and the sum of some metric over the nodes.
+route() { for url in "${urls[@]}"; do curl -sf "$url/v1/map" && break; done | jq --arg key "$(printf %02x $((37 * round % 256)))808080" '[.routes[] | select(.lo_hex <= $key)] | last'; }
+total() { for url in "${urls[@]}"; do curl -s "$url/metrics" || true; done | awk -v name="shardroot_$1" '$1 == name { sum += $2 } END { printf "%d", sum }'; }
+trouble() {
+	sleep $((DURATION_S / 2 + begin - $(date +%s)))
+	local victim
+	victim=${nodes[$(route | jq --arg how "$1" 'if $how == "primary" then .primary else .mirrors[1] end - 1')]}
+	case $1 in
+	kill | primary) kill -9 "$victim" ;;
+	slow) for _ in $(seq $((DURATION_S * 4))); do kill -STOP "$victim" && sleep 0.08 && kill -CONT "$victim" && sleep 0.02; done ;;
+	esac
+}
+
+round=0
+for case in "$@"; do
+	round=$((round + 1)) flags=() begin=$(($(date +%s) + 6)) supplied=$(total cache_supplied_bytes_total) fetched=$(total cache_fetched_bytes_total)
+	case ${case#*:} in
+	zipf) flags=(--zipf) ;;
+	epochs) flags=(--epochs 10) ;;
+	kill | slow | primary) trouble "${case#*:}" & ;;
+	esac
+	"${steady[@]}" --round $round --rate "$RATE" --start-at $((begin - 2)) --duration $((DURATION_S + 2))s --interval 2s >"$work/steady" &
+	hot --round 1 --rate "${case%:*}" --start-at $begin --duration "${DURATION_S}s" --interval 500ms "${flags[@]}" >"$work/hot"
+	caches=$(route | jq '.mirrors | length')
+	wait $(jobs -p | grep -vx $dev)
+	jq -cs --arg case "$case" --slurpfile steady "$work/steady" --argjson caches "$caches" --argjson halves $((2 * DURATION_S)) \
+		--argjson supplied $(($(total cache_supplied_bytes_total) - supplied)) --argjson fetched $(($(total cache_fetched_bytes_total) - fetched)) '
+		(.[:-1][:$halves] | map(if .reads_per_s == 0 then 100 else .late_reads_percent end)) as $late |
+		{$case, $caches, within_after_s: (([range($halves - 3) | select($late[.:. + 4] | max <= 1)][0] // $halves) / 2),
+			late_percent: ($late | map(round) | join(" "))} +
+		(last | {worst_2s_read_p99_ms, refused, ack_p99_ms, server_cpu_s, wrong_answers: (.wrong_answers + $steady[-1].wrong_answers)}) +
+		{others: ($steady[:-1] | {late_acks_percent: map(.late_acks_percent) | max, late_reads_percent: map(.late_reads_percent) | max}),
+			supplied_mb: ($supplied / 1e6), fetched_mb: ($fetched / 1e6)} | (.. | numbers) |= (. * 10 | round / 10)' "$work/hot"
+done
