@@ -77,6 +77,18 @@ func TestALostHintFileCostsNoRow(t *testing.T) {
 	}
 }
 
+func TestAnUnfinishedHintFileDoesNotTakeTheNextWithIt(t *testing.T) {
+	s := newSpiller(t)
+	path := s.hint()
+	s.DB().WantHints()
+	_, err := s.Tidy()
+	check(t, err)
+	s.restart()
+	if next := s.hint(); next == path || len(filesOf(t, s.disk, ".tmp")) > 0 {
+		t.Errorf("the hint file is still %s, beside %v", next, filesOf(t, s.disk, ".tmp"))
+	}
+}
+
 // The hint file has the keys and hashes of a segment, but not its values.
 func TestAHintFileHidesNoLostSegment(t *testing.T) {
 	s := newSpiller(t)

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -20,7 +21,10 @@ func (db *DB) takeHints(byID map[SetID]*Set, setOf func(SetID) *Set) (from uint3
 	var file *hintFile
 	var h *hints
 	for _, f := range slices.Backward(db.scratch.FindKept(HintSuffix)) {
-		if file == nil {
+		// The name of an unfinished one is not used again either, since it has yet to be deleted.
+		var number uint64
+		_, _ = fmt.Sscanf(f.Name(), "%16x", &number)
+		if db.hinting.lastNumber = max(db.hinting.lastNumber, number); file == nil {
 			if h = db.readHints(f); h != nil {
 				file = &hintFile{File: f}
 				continue
@@ -63,7 +67,6 @@ func (db *DB) takeHints(byID map[SetID]*Set, setOf func(SetID) *Set) (from uint3
 
 // readHints returns the index of a hint file, or nil if that is unfinished, damaged or unreadable.
 func (db *DB) readHints(f *disk.File) (h *hints) {
-	db.hinting.lastNumber = max(db.hinting.lastNumber, nameOf(f).number)
 	_ = eachIndex([]*disk.File{f}, func(_ *disk.File, _ fileName, index []byte) { // The log stands in for it.
 		if h = new(hints); codec.Decode(bytes.Clone(index), h) != nil {
 			h = nil
