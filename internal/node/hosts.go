@@ -89,6 +89,7 @@ func (h recoveryHost) Based(c *recovery.Copy, fresh bool) {
 			s.Prover.Close()
 		}
 		s.Prover = commitment.NewProver(s.Slice(), n.termsBudget)
+		n.readers.KeepTerms(s)
 	}
 	ids.Owe(s)
 	n.showCounts()

@@ -13,8 +13,8 @@ type Lag struct {
 	For   time.Duration
 	// Stalled is the part of that in which it found no source, or had just failed to copy the shard.
 	Stalled time.Duration
-	// Attests says that it has the cut and takes batches, but has yet to check its pages.
-	Attests bool
+	// Unchecked says that it has yet to check its pages after a start, and Attests that this is all that it lacks.
+	Unchecked, Attests bool
 }
 
 // Walk implements codec.Walker.
@@ -22,5 +22,6 @@ func (l *Lag) Walk(c *codec.C) {
 	codec.Uint(c, &l.Shard)
 	codec.Int(c, &l.For)
 	codec.Int(c, &l.Stalled)
+	c.Bool(&l.Unchecked)
 	c.Bool(&l.Attests)
 }

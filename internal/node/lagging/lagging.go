@@ -63,7 +63,7 @@ func (m *Meter) Report() {
 			if lag.Attests = s.Ready() && s.Linked(); !lag.Attests && m.peers.CopyStalled(s) {
 				r.Stalled, lag.Stalled = append(r.Stalled, s.Shard()), lag.Stalled+elapsed
 			}
-			lag.Shard, lag.For = s.Shard(), lag.For+elapsed
+			lag.Shard, lag.For, lag.Unchecked = s.Shard(), lag.For+elapsed, s.Unchecked()
 			r.Unready, r.Lags = append(r.Unready, s.Shard()), append(r.Lags, *lag)
 		}
 	}

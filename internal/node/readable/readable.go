@@ -24,21 +24,21 @@ type Service interface {
 	PublishHearsay(notices []*wire.Notice) error
 }
 
-// A Control belongs to the node's loop, but for Prover.
+// A Control belongs to the node's loop, but for Prover and Terms.
 type Control struct {
 	env       machine.Env
 	shards    *shards.Table
 	service   Service
 	published func()
 
-	provers    []atomic.Pointer[commitment.Prover] // by shard number, while the shard serves (R10)
+	provers    []atomic.Pointer[prover] // by shard number
 	queue      []publication
 	publishing bool
 }
 
 // New returns a Control for a registry with so many shard numbers. It calls published on the loop when more epochs are readable.
 func New(env machine.Env, table *shards.Table, numbers int, service Service, published func()) *Control {
-	return &Control{env: env, shards: table, service: service, published: published, provers: make([]atomic.Pointer[commitment.Prover], numbers)}
+	return &Control{env: env, shards: table, service: service, published: published, provers: make([]atomic.Pointer[prover], numbers)}
 }
 
 // A publication is an epoch on its way to the read path.
@@ -61,24 +61,45 @@ const maxCommitWait = 250 * time.Millisecond
 // Behind reports whether an epoch is yet to be readable.
 func (c *Control) Behind() bool { return c.publishing || len(c.queue) > 0 }
 
+// A prover is a shard's, which readers may use only while the shard serves (R10).
+type prover struct {
+	*commitment.Prover
+	serves bool
+}
+
+func (c *Control) find(shard uint32) prover {
+	if uint64(shard) < uint64(len(c.provers)) {
+		if p := c.provers[shard].Load(); p != nil {
+			return *p
+		}
+	}
+	return prover{}
+}
+
 // Prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
 func (c *Control) Prover(shard uint32) *commitment.Prover {
-	if uint64(shard) >= uint64(len(c.provers)) {
-		return nil
+	if p := c.find(shard); p.serves {
+		return p.Prover
 	}
-	return c.provers[shard].Load()
+	return nil
 }
+
+// Terms is Prover for a shard that may not serve yet. It is only for keeping the terms of each epoch.
+func (c *Control) Terms(shard uint32) *commitment.Prover { return c.find(shard).Prover }
+
+// KeepTerms has the terms of a shard kept until it serves, for the readers that it will have then.
+func (c *Control) KeepTerms(s *shards.Shard) { c.provers[s.Shard()].Store(&prover{Prover: s.Prover}) }
 
 // Open lets readers at a shard that has begun to serve.
 func (c *Control) Open(s *shards.Shard) {
 	assert.That(s.Serves(), "readers get only a replica that has reproduced the sealed commitment (R10)")
-	c.provers[s.Shard()].Store(s.Prover)
+	c.provers[s.Shard()].Store(&prover{s.Prover, true})
 	c.Offer(s)
 }
 
 // Close keeps readers from a shard.
 func (c *Control) Close(s *shards.Shard) {
-	if c.Prover(s.Shard()) != nil {
+	if c.Terms(s.Shard()) != nil {
 		c.provers[s.Shard()].Store(nil)
 	}
 }

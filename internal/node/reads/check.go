@@ -85,7 +85,7 @@ func (c *cut) sealedTop() commitment.SealedTop {
 func (s *Service) keepCopies(n *wire.Notice, v *view) {
 	for i := range n.Shards {
 		sealed := &n.Shards[i]
-		if prover := s.cfg.Replica(sealed.Shard); prover != nil && sealed.Primary != s.cfg.Self {
+		if prover := s.termsOf(sealed.Shard); prover != nil && sealed.Primary != s.cfg.Self {
 			// A hot shard's readers are spread over all holders, at every epoch.
 			prover.KeepCopy(sealed.Cut.Seq, sealed.Data, v.holdingOf(sealed.Shard).isHot())
 		}

@@ -35,10 +35,17 @@ func walkSaved(saved *commitment.Saved) codec.Walker {
 	})
 }
 
+func (s *Service) termsOf(shard uint32) *commitment.Prover {
+	if s.cfg.Terms == nil {
+		return s.cfg.Replica(shard)
+	}
+	return s.cfg.Terms(shard)
+}
+
 func (s *Service) saveTerms(shards []wire.SealedShard) (terms savedTerms) {
 	for i := range shards {
 		sealed := &shards[i]
-		if prover := s.cfg.Replica(sealed.Shard); prover != nil {
+		if prover := s.termsOf(sealed.Shard); prover != nil {
 			if saved, ok := prover.Save(sealed.Cut.Seq, sealed.Data); ok {
 				terms = append(terms, shardTerms{sealed.Shard, codec.Append(nil, walkSaved(&saved))})
 			}

@@ -58,6 +58,8 @@ type Config struct {
 	// Replica returns a shard's prover, or nil unless the replica has recovered
 	// (R10). Every read calls it, so it should take no lock.
 	Replica func(shard uint32) *commitment.Prover
+	// Terms, unless nil, is Replica for one that may still await its check. Nothing is proven with it.
+	Terms func(shard uint32) *commitment.Prover
 	// Damaged is told that the shard's newest sealed state failed a check.
 	Damaged func(shard uint32, err error)
 	// Checked, unless nil, is told that an epoch's top openings have had their check, and so are being served. Its error is

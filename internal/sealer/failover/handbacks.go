@@ -91,6 +91,10 @@ func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *l
 	if state.Epoch < last.epoch+last.gap {
 		return changes
 	}
+	// Readers ask the primary first, so it is not to be one that cannot prove yet, unless neither can.
+	if a.health.Lag(preferred, shard.Shard).Unchecked && !a.health.Lag(shard.Primary, shard.Shard).Unchecked && !a.mustGo(shard) {
+		return changes
+	}
 	nodeBoot, holds := a.health.Holds(state, shard.Shard, preferred)
 	seq := shard.Cut.Seq
 	if i, sealing := slices.BinarySearchFunc(seal.Cuts, shard.Shard, func(c ledger.Cut, n uint32) int { return cmp.Compare(c.Shard, n) }); sealing {

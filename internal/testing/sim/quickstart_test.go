@@ -92,3 +92,29 @@ func TestAnUncheckedBackupTriesEachBatchOnItsOwnPages(t *testing.T) {
 	}
 	c.finish()
 }
+
+func TestAShardIsHandedBackOnlyAfterItsCheck(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.startWriting(c.interval / 4)
+	c.nodes[0].stop()
+	c.awaitPrimary(2, 3)
+	c.restartSlowToCheck(c.nodes[0])
+	if c.awaitPrimary(1); len(c.nodes[0].ready()) == 0 {
+		t.Error("the new primary cannot prove")
+	}
+	c.writeGap = 0
+	c.finish()
+}
+
+func TestAnUncheckedBackupKeepsTheTermsThatItIsSent(t *testing.T) {
+	c := scenario(t, oneShard)
+	backup := c.nodes[1]
+	c.restartSlowToCheck(backup)
+	for len(backup.ready()) == 0 { // Meanwhile it is sent them whole once, and otherwise only what changes.
+		c.put(keyName(1))
+	}
+	w := c.put(keyName(1))[0]
+	if c.proves(backup, w); backup.node().Reads().Counts().SlowOpenings > 0 {
+		t.Error("it derived the terms")
+	}
+}
