@@ -38,7 +38,7 @@ Four things went wrong on the way.
 | The planner would have taken two unchecked members for a lost quorum, and copied such shards after 24 s | A report says that a replica lacks only its check |
 | A preferred member made its terms before its grant, and so never sent them to its backups | It sends them once it leads |
 | A returning node attested, and so was handed its shards back before it could prove them | A hand-back waits for the check, unless the primary is unchecked too |
-| An unchecked backup kept none of the terms that it was sent, and each amends the last | It keeps them, though it proves nothing with them |
+| An unchecked replica kept and saved no terms, so later readers of those epochs would have derived them. We read this in the code, and did not time it | It keeps them, though it proves nothing with them |
 
 The state `Unchecked`, the checks' own ranks and turns in the queue of repairs, the store's `Hurry` and the pulse's `Starting` are gone.
 
@@ -62,7 +62,7 @@ A start also read each table's label and then its index, one after another. It n
 
 ## The check's floor
 
-One node with 4.4 million records in 12 full shards, from its profile, on an EPYC with AVX-512.
+One node with 4.4 million records in 12 full shards, from its profile, on a shared EPYC with AVX-512. The first floor is the time in the kernels themselves, and the next two are estimates.
 
 | Nanoseconds a record | Floor | Before | Now |
 |---|--:|--:|--:|

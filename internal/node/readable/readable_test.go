@@ -43,6 +43,9 @@ func TestR10ReadersFindAProverOnlyWhileItsShardIsOpen(t *testing.T) {
 	n := nodetest.New(t)
 	c, s := New(n.Env, n.Shards, 8, new(service), nil), n.Serve(nodetest.State(3, 2))
 	s.Prover = new(commitment.Prover)
+	if c.KeepTerms(s); c.Terms(3) != s.Prover {
+		t.Error("its terms are not kept before it is open")
+	}
 	before := c.Prover(3)
 	c.Open(s)
 	open := c.Prover(3)

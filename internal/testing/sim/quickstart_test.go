@@ -105,16 +105,3 @@ func TestAShardIsHandedBackOnlyAfterItsCheck(t *testing.T) {
 	c.writeGap = 0
 	c.finish()
 }
-
-func TestAnUncheckedBackupKeepsTheTermsThatItIsSent(t *testing.T) {
-	c := scenario(t, oneShard)
-	backup := c.nodes[1]
-	c.restartSlowToCheck(backup)
-	for len(backup.ready()) == 0 { // Meanwhile it is sent them whole once, and otherwise only what changes.
-		c.put(keyName(1))
-	}
-	w := c.put(keyName(1))[0]
-	if c.proves(backup, w); backup.node().Reads().Counts().SlowOpenings > 0 {
-		t.Error("it derived the terms")
-	}
-}
