@@ -1,0 +1,58 @@
+// Package bucket keeps whole objects under names, in a folder or in an S3-compatible bucket.
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// A Store holds objects. Their names have slashes, like paths. It is safe for concurrent use.
+type Store interface {
+	// Put durably stores an object, whole or not at all. After an error it may have been stored all the same.
+	Put(ctx context.Context, name string, body io.ReadSeeker) error
+	// Open returns an object's bytes. The error wraps fs.ErrNotExist only if the store is there, and lacks the object.
+	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// List returns what lies directly in a folder, which need not exist.
+	List(ctx context.Context, folder string) ([]Entry, error)
+	// Delete removes an object or an empty folder, if there is one.
+	Delete(ctx context.Context, name string) error
+	// String says where the store is, without any secret.
+	String() string
+}
+
+// An Entry is an object or a folder.
+type Entry struct {
+	Name     string // without the folder that was listed
+	IsFolder bool
+	Bytes    int64
+	Modified time.Time // by the store's clock
+}
+
+var (
+	// ErrSilent is a bucket's fault. It says nothing of the objects, so try again later.
+	ErrSilent = errors.New("does not answer")
+	// ErrRefused is the same for a bucket that answers with an error.
+	ErrRefused = errors.New("refuses")
+	// ErrTooLarge means that an object has more bytes than its reader allows.
+	ErrTooLarge = errors.New("the object is too large")
+)
+
+// Get returns an object of at most so many bytes.
+func Get(ctx context.Context, s Store, name string, mostBytes int64) ([]byte, error) {
+	r, err := s.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	var data bytes.Buffer
+	if n, err := data.ReadFrom(io.LimitReader(r, mostBytes+1)); err != nil {
+		return nil, err
+	} else if n > mostBytes {
+		return nil, fmt.Errorf("%s in %v: %w", name, s, ErrTooLarge)
+	}
+	return data.Bytes(), nil
+}
