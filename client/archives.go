@@ -16,6 +16,19 @@ type Archive struct {
 	DamagedVolumes int        `json:"damaged_volumes"`
 	DiskFull       bool       `json:"disk_full"`
 	OverBudget     bool       `json:"over_budget"` // the disk budget cuts the retention short
+	Backup         Backup     `json:"backup"`
+}
+
+// A Backup says how far an archive's objects can bring its keys back.
+type Backup struct {
+	// InBucket says that they go to one. Otherwise they stay in a folder of the archive's machine.
+	InBucket bool `json:"in_bucket"`
+	// Epoch is the newest that they have whole, or nil.
+	Epoch *uint64 `json:"epoch"`
+	// AgeSeconds is for how long the registry may have sealed writes that they lack.
+	AgeSeconds float64 `json:"age_seconds"`
+	// Trouble is empty, or unfinished, fails, no_room, bucket_silent, bucket_refuses or bucket_alters.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // An EpochRun is the epochs from First to Last, both included.

@@ -187,6 +187,21 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Archives have {{ $value }} damaged volumes."}
+      - alert: ShardrootBackupOld
+        expr: max(shardroot_archives_backup_age_seconds and on (instance) shardroot_cluster_status_age_seconds < 30) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The newest backup of some keys is {{ $value | humanizeDuration }} old."}
+      - alert: ShardrootBackupFails
+        expr: max(shardroot_archives_backups_failing and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} archives cannot store their objects, or have yet to store some."}
+      - alert: ShardrootBackupDamaged
+        # An archive looks just after its start, so the counter may never be seen to rise.
+        expr: increase(shardroot_archive_lost_objects_total[1h]) > 0 or shardroot_archive_lost_objects_total > 0 unless shardroot_archive_lost_objects_total offset 1h > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} has found objects damaged or missing."}
       - alert: ShardrootArchiveShortOfRoom
         expr: max(shardroot_archives_short_of_room and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
         for: 2m

@@ -1,5 +1,7 @@
 # Noticing and mending damage in archives
 
+The salvage of logs and the piecing that are described here have been deleted, since [an index is now built again from its objects](buckets.md#the-index-is-disposable).
+
 Testers, who were models, showed that [damage to a log passed for a torn tail](bugs/bit-in-archive-log-drops-epochs.md), and that [two damaged archives never mended](bugs/two-damaged-archives-never-mend.md).
 The aim: damage is reported, its files stay, and it is mended if the copies together have the data. No option was timed.
 

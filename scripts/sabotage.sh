@@ -839,6 +839,21 @@ guard "the undoing of an archive's failed attempt" internal/archivist TestNothin
 guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
 	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'
 
+guard "the objects of an epoch that is reported" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
+	internal/archivist/volume/writer.go 'err = w.export(&w.exporter, lists)' ''
+
+guard "the reading back of an object" internal/archivist TestARealBucketsFaultsCostOnlyTime \
+	internal/archivist/objects/shelf.go '_, err := Read(ctx, store, path)' 'var err error'
+
+guard "the last whole backup" internal/archivist TestExpiryReachesTheObjectsOnlyBehindAWholeSnapshot \
+	internal/archivist/sweep.go 'unlisted == nil && a.canDoWithout(x, due)' 'unlisted == nil'
+
+guard "the check of a replay" internal/archivist TestNoObjectIsBelieved \
+	internal/tools/backup/replay.go 'data[0].Bytes() != r.shards.Find(shard.Number).Data' 'false'
+
+guard "the objects of a late shard after a crash" internal/archivist TestAPowerCutWhileAShardComesLateLosesNothing \
+	internal/archivist/volume/writer.go 'err = w.recallLate()' ''
+
 guard "the bound on a copy's time" internal/archivist TestACopyGivesWayToFollowing \
 	internal/archivist/pull.go ') >= p.copyUntil' ') == wire.NoEpoch'
 

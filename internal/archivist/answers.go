@@ -1,11 +1,13 @@
 package archivist
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 )
 
 // This file answers the archives that pull from this one, which may be this one itself. They check the replies.
@@ -17,12 +19,10 @@ func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
 		return a.answerStatement()
 	case *wire.ReadinessRequest:
 		return a.answerReadiness()
-	case *wire.RemnantsRequest:
-		return a.answerRemnants(r)
 	case *wire.CutsRequest:
-		return a.fromAny(r.Epoch, r.Epoch, func(v *volume.Volume) (wire.Message, error) { return a.answerCuts(v, r) })
+		return a.fromAny(r.Epoch, r.Epoch, func(v volume.Source) (wire.Message, error) { return a.answerCuts(v, r) })
 	case *wire.PagesRequest:
-		return a.fromAny(r.Cut.Epoch, r.Cut.Epoch, func(v *volume.Volume) (wire.Message, error) { return a.answerPages(v, r) })
+		return a.fromAny(r.Cut.Epoch, r.Cut.Epoch, func(v volume.Source) (wire.Message, error) { return a.answerPages(v, r) })
 	case *wire.RecordsRequest:
 		since := r.Cut.Epoch
 		if r.Base != nil {
@@ -30,7 +30,7 @@ func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
 				return nil, wire.Failf(wire.Invalid, "the base is not before the cut")
 			}
 		}
-		return a.fromAny(since, r.Cut.Epoch, func(v *volume.Volume) (wire.Message, error) { return a.answerRecords(v, r) })
+		return a.fromAny(since, r.Cut.Epoch, func(v volume.Source) (wire.Message, error) { return a.answerRecords(v, r) })
 	}
 	return nil, wire.Failf(wire.Invalid, "an archive does not answer a %T", request)
 }
@@ -56,41 +56,56 @@ func (a *Archive) AnswerNode(request wire.Message) (wire.Message, error) {
 
 // fromAny returns the answer of the first volume with an epoch that gives one. It prefers those that reach
 // back to since, as a volume's first epoch has no deletions. The refusal is NotHeld only if each of them says that.
-func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire.Message, error)) (wire.Message, error) {
+func (a *Archive) fromAny(since, epoch uint64, answer func(volume.Source) (wire.Message, error)) (wire.Message, error) {
 	a.answering <- struct{}{}
 	defer func() { <-a.answering }()
-	refusal, told := wire.Failf(wire.NotHeld, "%v lacks epoch %d", a.cfg.Self, epoch), false
+	var refusal, lacked error
 	if unopened, why := a.unopened(); unopened.Has(epoch) {
-		refusal, told = failureOf(why), true
+		refusal = failureOf(why)
 	}
 	all := slices.Concat(a.library.Having(since, epoch), a.library.Having(epoch, epoch))
 	for i, v := range all {
 		if slices.Contains(all[:i], v) {
 			continue
 		}
-		reply, err := answer(v)
-		if err == nil {
-			return reply, nil
+		var failure error
+		for _, source := range v.Sources() {
+			reply, err := answer(source)
+			if err == nil {
+				return reply, nil
+			} else if failure == nil || failureOf(err).Code == wire.NotHeld {
+				failure = err
+			}
 		}
-		if failure := failureOf(err); !told {
-			refusal, told = failure, failure.Code != wire.NotHeld
+		if f := failureOf(failure); f.Code == wire.NotHeld {
+			lacked = f
+		} else if refusal == nil {
+			refusal = caused{f, failure}
 		}
 	}
-	return nil, refusal
+	return nil, cmp.Or[error](refusal, lacked, wire.Failf(wire.NotHeld, "%v lacks epoch %d", a.cfg.Self, epoch))
 }
+
+// caused keeps the cause of a refusal, for when the archive has asked itself.
+type caused struct {
+	*wire.Failure
+	cause error
+}
+
+func (c caused) Unwrap() []error { return []error{c.Failure, c.cause} }
 
 // failureOf has the code Waiting for a fault that may pass.
 func failureOf(err error) *wire.Failure {
 	if failure, ok := errors.AsType[*wire.Failure](err); ok {
 		return failure
-	} else if volume.MayPass(err) {
+	} else if volume.MayPass(err) || errors.Is(err, bucket.ErrSilent) || errors.Is(err, bucket.ErrRefused) {
 		return &wire.Failure{Code: wire.Waiting, Detail: err.Error()}
 	}
 	return &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}
 }
 
 // stored returns a shard's number and range at an epoch, if v has its records.
-func (a *Archive) stored(v *volume.Volume, epoch uint64, shard uint32) (*wire.SealedShard, error) {
+func (a *Archive) stored(v volume.Source, epoch uint64, shard uint32) (*wire.SealedShard, error) {
 	layout, err := v.Layout(epoch)
 	if err != nil {
 		return nil, err
@@ -103,7 +118,7 @@ func (a *Archive) stored(v *volume.Volume, epoch uint64, shard uint32) (*wire.Se
 	return nil, wire.Failf(wire.NotHeld, "%v lacks shard %d at epoch %d", a.cfg.Self, shard, epoch)
 }
 
-func (a *Archive) answerRecords(v *volume.Volume, r *wire.RecordsRequest) (wire.Message, error) {
+func (a *Archive) answerRecords(v volume.Source, r *wire.RecordsRequest) (wire.Message, error) {
 	shard, err := a.stored(v, r.Cut.Epoch, r.Shard)
 	if err == nil {
 		err = r.Validate(shard.Lo, shard.Hi)
@@ -115,7 +130,7 @@ func (a *Archive) answerRecords(v *volume.Volume, r *wire.RecordsRequest) (wire.
 }
 
 // answerCuts gives the shards up to the first that cannot be read. The asker gets the rest elsewhere.
-func (a *Archive) answerCuts(v *volume.Volume, r *wire.CutsRequest) (wire.Message, error) {
+func (a *Archive) answerCuts(v volume.Source, r *wire.CutsRequest) (wire.Message, error) {
 	shards, err := v.Layout(r.Epoch)
 	if err != nil {
 		return nil, err
@@ -139,7 +154,14 @@ func (a *Archive) answerCuts(v *volume.Volume, r *wire.CutsRequest) (wire.Messag
 	return &wire.Cuts{SignedRoot: signed, Shards: shards}, nil
 }
 
-func (a *Archive) answerPages(v *volume.Volume, r *wire.PagesRequest) (wire.Message, error) {
+func (a *Archive) answerPages(source volume.Source, r *wire.PagesRequest) (wire.Message, error) {
+	v, isIndex := source.(*volume.Volume)
+	if !isIndex {
+		if _, err := a.stored(source, r.Cut.Epoch, r.Shard); err != nil {
+			return nil, err
+		}
+		return source.(volume.Objects).Pages(r)
+	}
 	listAt := func(epoch uint64) (*volume.List, error) {
 		shard, err := a.stored(v, epoch, r.Shard)
 		if err != nil {

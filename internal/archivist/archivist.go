@@ -3,7 +3,8 @@
 //
 // One routine, in pull.go, adds an epoch to a volume, and trusts nobody whom it asks. With it the
 // follower keeps up with the nodes, and the filler gets from other archives what this one has missed
-// or lost. Nothing waits for an archive but the window, which stays open for it within the hold (R18).
+// or lost. Each epoch is also kept as objects, in a folder or a bucket, from which a lost index is pulled again.
+// Nothing waits for an archive but the window, which stays open for it within the hold (R18).
 package archivist
 
 import (
@@ -18,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -26,6 +28,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/statements"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -64,9 +67,11 @@ type Config struct {
 	Self     wire.Peer
 	Settings wire.Settings
 	Keys     *setup.Folder
-	// Dir is a folder of FS for the volumes.
-	FS  vfs.FS
-	Dir string
+	// Dir is a folder of FS for the volumes' indexes, and ObjectsDir one for their objects.
+	FS              vfs.FS
+	Dir, ObjectsDir string
+	// Bucket, unless nil, is where the objects go from there.
+	Bucket bucket.Store
 	// VolumeBytes, unless zero, is the least that a volume takes before the next is begun.
 	VolumeBytes int64
 
@@ -97,6 +102,8 @@ type Archive struct {
 	checker *commitment.Checker
 	key     atomic.Pointer[verify.RegistryKey]
 	library *volume.Library
+	shelf   *objects.Shelf
+	backups backups
 	peers   peers
 
 	statements      *statements.Holder
@@ -107,15 +114,18 @@ type Archive struct {
 	reported  atomic.Bool // the last report was answered
 	// next is the epoch that the follower is at, and oldest the first that the retention leaves.
 	next, oldest atomic.Uint64
-	overBudget   atomic.Bool
-	urge         chan struct{} // asks for a report now
-	attempts     atomic.Pointer[attempts]
+	// awaited is the first epoch that lacks a shard which may yet come, or wire.NoEpoch.
+	awaited    atomic.Uint64
+	overBudget atomic.Bool
+	urge       chan struct{} // asks for a report now
+	attempts   atomic.Pointer[attempts]
 
 	lease lease
 
 	vouching      vouching
 	reread        chan struct{}
 	expiredBefore atomic.Uint64 // upkeep.expired, which is stored before oldest
+	purgedBefore  atomic.Uint64 // upkeep.purged
 
 	// Whatever looks for a shard decodes the layout of all, so only so many readers and other archives may at once.
 	// To list all commitments takes ten times as much, and is done by one at a time.
@@ -157,6 +167,10 @@ func Open(cfg Config) (*Archive, error) {
 		openers: newCache[uint32](part*openersShare, (*opener).Close),
 	}
 	a.key.Store(key)
+	a.awaited.Store(wire.NoEpoch)
+	a.shelf = objects.NewShelf(bucket.NewFolder(cfg.FS, cfg.ObjectsDir), cfg.Bucket, a.params.ID, cfg.Self)
+	a.backups.older, a.backups.sweep = make(chan struct{}, olderAtOnce), make(chan struct{}, 1)
+	a.backups.last.Store(new(wire.Backup))
 	a.statements = statements.Open(cfg.FS, cfg.Dir, cfg.Log)
 	if durable.SyncDir(cfg.FS, cfg.Dir) == nil { // The last process may have died before it made the file's name durable.
 		a.storedStatement.Store(a.statements.Annexed())
@@ -166,7 +180,7 @@ func Open(cfg Config) (*Archive, error) {
 	saved, _ := a.savedLimits()
 	a.enforce(saved)
 	a.library, err = volume.Open(volume.Config{
-		FS: cfg.FS, Dir: cfg.Dir, Params: a.params, MemoryBytes: part * libraryShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
+		FS: cfg.FS, Dir: cfg.Dir, Shelf: a.shelf, Params: a.params, MemoryBytes: part * libraryShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
 	})
 	return a, err
 }
@@ -175,6 +189,7 @@ func Open(cfg Config) (*Archive, error) {
 func (a *Archive) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	context.AfterFunc(ctx, a.library.Stop)
 	running.Go(func() { a.scrub(ctx) })
 	running.Go(func() { a.keepLease(ctx) })
 	running.Go(func() { a.storeStatements(ctx) })
@@ -190,6 +205,8 @@ func (a *Archive) Run(ctx context.Context) {
 	running.Go(func() { f.run(ctx) })
 	running.Go(func() { u.run(ctx) })
 	running.Go(func() { a.rereadWhenAsked(ctx) })
+	running.Go(func() { a.keepCharter(ctx) })
+	running.Go(func() { a.keepKey(ctx) })
 }
 
 // Close ends an Archive that no longer runs or serves.
@@ -244,6 +261,9 @@ type Stats struct {
 	Volumes                                                      int
 	Bytes                                                        int64
 	Proofs, StoredEpochs, PulledBytes, ScrubbedBytes, BadReplies uint64
+	// Backup is as in the last report. LostObjects were found damaged or missing.
+	Backup      wire.Backup
+	LostObjects uint64
 }
 
 // Stats returns the archive's figures.
@@ -252,5 +272,6 @@ func (a *Archive) Stats() Stats {
 		Serving: a.leaseRefusal() == nil,
 		Volumes: len(a.library.All()), Bytes: a.library.Bytes(), Proofs: a.proofs.Load(), StoredEpochs: a.storedEpochs.Load(),
 		PulledBytes: a.pulledBytes.Load(), ScrubbedBytes: a.scrubbedBytes.Load(), BadReplies: a.badReplies.Load(),
+		Backup: *a.backups.last.Load(), LostObjects: a.backups.lostObjects.Load(),
 	}
 }

@@ -91,6 +91,11 @@ func (a *Archive) sealedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) {
 	if a.sound(epoch) != nil {
 		return a.archivedAt(epoch, keys)
 	}
+	return a.toldAt(epoch, keys)
+}
+
+// toldAt is sealedAt, but asks the sealers first, who name the holders.
+func (a *Archive) toldAt(epoch uint64, keys wire.KeyRange) (*sealed, error) {
 	s, d, why := new(sealed), a.directory.Load(), errGone
 	if epoch >= d.WindowStart {
 		err := askSealers(a, &wire.CutsRequest{Epoch: epoch, Keys: keys}, func(reply *wire.Cuts) error {
@@ -130,10 +135,7 @@ func (a *Archive) archivedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) 
 			return err
 		})
 		if err != nil {
-			if s = a.pieceShards(epoch, keys, err); s == nil {
-				return nil, err
-			}
-			break
+			return nil, err
 		}
 	}
 	return s, nil

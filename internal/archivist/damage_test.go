@@ -98,21 +98,20 @@ func TestDamageThatLooksLikeATornTailIsReportedAndKept(t *testing.T) {
 	for name, c := range map[string]struct {
 		valueBytes int
 		damage     func(m *member)
-		salvaged   bool
 	}{
-		"a bit near the end of the log": {40, func(m *member) { m.rewrite(".log", flipIn(5)) }, true},
-		"a bit early in a long log":     {10_000, func(m *member) { m.rewrite(".log", flipIn(5)) }, true},
-		"a log cut short":               {40, func(m *member) { m.rewrite(".log", func(data []byte) []byte { return data[:len(data)/2] }) }, false},
-		"no log":                        {40, func(m *member) { m.delete(".log") }, false},
+		"a bit near the end of the log": {40, func(m *member) { m.rewrite(".log", flipIn(5)) }},
+		"a bit early in a long log":     {10_000, func(m *member) { m.rewrite(".log", flipIn(5)) }},
+		"a log cut short":               {40, func(m *member) { m.rewrite(".log", func(data []byte) []byte { return data[:len(data)/2] }) }},
+		"no log":                        {40, func(m *member) { m.delete(".log") }},
 		"a byte at the manifest's end, and a bit in a table": {40, func(m *member) {
-			m.rewrite(".sst", flipIn(5)) // Otherwise it would need no other archive.
+			m.rewrite(".sst", flipIn(5))
 			m.rewrite("MANIFEST", func(data []byte) []byte {
 				if len(data) > 0 {
 					data[len(data)-1] ^= 0xff
 				}
 				return data
 			})
-		}, false},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -133,17 +132,28 @@ func TestDamageThatLooksLikeATornTailIsReportedAndKept(t *testing.T) {
 			m.halt()
 			w.closeWindow()
 			c.damage(m)
-			before := m.pebbleFiles()
+			damaged := m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: w.random})
+			m.start().scrubVolume(t.Context(), m.library.All()[0])
+			m.isMended()
+			m.proves(0, epochs)
 
-			m.start().sealUntil("follows", func(r *wire.ArchiveInfo) bool { return r.Next > epochs+20 })
+			// With a damaged object too, it needs the other archive.
+			m.halt()
+			w.closeWindow()
+			m.fs = damaged
+			w.edit(func(d *wire.Archives) { d.Find(m.id).Kept = wire.EpochSet{{End: epochs + 1}} })
+			m.rewriteObjects(flipIn(5))
+			m.rewriteObjects(flipIn(epochs - 1))
+			before, from := m.pebbleFiles(), w.epoch()
+
+			m.start().sealUntil("follows", func(r *wire.ArchiveInfo) bool { return r.Next > from+20 })
 			if got := m.reported().DamagedVolumes; got != 1 || !maps.Equal(m.pebbleFiles(), before) {
 				t.Fatalf("got %d damaged volumes, want one whose files are as they were", got)
 			}
-			if _, err := m.Key(nil, epochs-1, []byte("z")); err != nil && c.salvaged {
-				t.Errorf("a sound shard of a later epoch: %v", err)
-			}
 			other.start()
-			m.isMended()
+			m.sealUntil("is mended", func(r *wire.ArchiveInfo) bool {
+				return r.DamagedVolumes == 0 && len(r.Complete().Lacks(wire.Epochs{End: epochs + 1})) == 0
+			})
 			m.proves(0, epochs)
 		})
 	}
@@ -159,6 +169,7 @@ func TestASoleArchiveMendsItsLogFromTheWindow(t *testing.T) {
 	m.kill()
 	w.edit(func(d *wire.Archives) { d.WindowStart = 6 })
 	m.rewrite(".log", flipIn(7))
+	m.rewriteObjects(flipIn(7))
 	m.start().isMended()
 	m.proves(0, 10)
 }
@@ -203,6 +214,7 @@ func TestArchivesThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 				}
 				m.halt()
 				m.rewrite(c.file, flipIn([]string{"a03.00", "a08.00"}[i]))
+				m.rewriteObjects(flipIn([]string{"a03.00", "a08.00"}[i]))
 			}
 			w.seal()
 			w.closeWindow()
@@ -214,7 +226,7 @@ func TestArchivesThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 			}
 
 			// Neither runs, so neither mends. A reader takes turns with them, and so does a third archive.
-			if got, want := listInTurns(pair, epochs), epochs*c.records; got != want && name != "two writes to one page" { // Neither has that page.
+			if got, want := listInTurns(pair, epochs), epochs*c.records; got != want && c.file == ".sst" { // An index loses all that follows damage in its log.
 				t.Errorf("got %d records, want %d", got, want)
 			}
 			third := w.join(wire.KeyRange{}).start()
@@ -247,6 +259,7 @@ func TestArchivesThatAreDamagedInNeighbouringBlocksMendEachOther(t *testing.T) {
 		m.halt()
 		m.rewrite(".sst", flipIn(90+63*i))
 	}
+	pair[0].rewriteObjects(flipIn(90))
 	w.seal()
 	w.closeWindow()
 	for _, m := range pair {
@@ -269,6 +282,7 @@ func TestAnArchiveMendsFromOneThatHasOnlyTheDamagedKeys(t *testing.T) {
 	m.halt()
 	w.closeWindow()
 	m.rewrite(".sst", flipIn(2))
+	m.rewriteObjects(flipIn(2))
 	m.start().scrubVolume(t.Context(), m.library.All()[0])
 	m.isMended()
 	m.proves(0, 4)
@@ -312,6 +326,7 @@ func TestTheBudgetDoesNotDeleteAVolumeForBeingDamaged(t *testing.T) {
 	m.halt()
 	w.closeWindow()
 	m.rewrite(".sst", flipIn(2))
+	m.deleteObjects()
 	m.open().scrubVolume(t.Context(), m.library.All()[0])
 	m.halt()
 	w.edit(func(d *wire.Archives) { d.Retention.DiskBytes = 100_000 })
@@ -385,7 +400,9 @@ func copyBesideLostSteps(t *testing.T, lost ...uint64) (err error) {
 		root, err := m.library.All()[0].SignedRoot(lost[i]) // It is in one record with the step.
 		w.must(err)
 		m.kill()
-		m.rewrite(".log", func(data []byte) []byte { return bytes.Replace(data, root, make([]byte, len(root)), 1) })
+		erase := func(data []byte) []byte { return bytes.Replace(data, root, make([]byte, len(root)), 1) }
+		m.rewrite(".log", erase)
+		m.rewriteObjects(erase)
 	}
 	w.seal()
 	w.closeWindow()

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
@@ -75,6 +76,14 @@ func TestAPowerCutAtAnyWriteLosesNothingReported(t *testing.T) {
 		end := m.end()
 		if end > 0 {
 			m.proves(end-1, end-1)
+		}
+		var stored []wire.Epochs
+		for _, v := range m.library.All() {
+			w.must(v.Run().ListFolder())
+			stored = append(stored, v.Run().Extent().Stored...)
+		}
+		if lost := c.reported.Within(wire.Epochs{First: oldest, End: wire.NoEpoch}).Without(wire.SetOf(stored...)); len(lost) > 0 {
+			t.Fatalf("crash %d lost the objects of the epochs %v", i, lost)
 		}
 		m.halt()
 		w.edit(func(d *wire.Archives) {
@@ -161,9 +170,48 @@ func (m *member) rewrite(text string, change func([]byte) []byte) {
 	}
 }
 
+// objects returns the paths of the segments and parts in m's own folder.
+func (m *member) objects() (paths []string) {
+	var walk func(dir string)
+	walk = func(dir string) {
+		names, _ := m.fs.List(dir) // A file has none.
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if path := m.fs.PathJoin(dir, name); slices.Contains([]string{"segments", "parts"}, m.fs.PathBase(dir)) {
+				paths = append(paths, path)
+			} else {
+				walk(path)
+			}
+		}
+	}
+	walk(m.objectsDir())
+	return paths
+}
+
+func (m *member) rewriteObjects(change func([]byte) []byte) {
+	for _, path := range m.objects() {
+		data, err := durable.ReadFile(m.fs, path)
+		m.world.must(err)
+		m.world.must(durable.WriteFile(m.fs, path, change(data)))
+	}
+}
+
+// deleteObjects leaves m with only its indexes, like an archive of an earlier release.
+func (m *member) deleteObjects() { m.world.must(m.fs.RemoveAll(m.objectsDir())) }
+
+// deleteIndexes leaves m with only its objects.
+func (m *member) deleteIndexes() {
+	names, err := m.fs.List(m.dir)
+	m.world.must(err)
+	for _, name := range names {
+		if _, _, ok := objects.ParseRunName(name); ok {
+			m.world.must(m.fs.RemoveAll(m.fs.PathJoin(m.dir, name)))
+		}
+	}
+}
+
 func (m *member) delete(text string) {
 	for _, path := range m.filesOf(text) {
-		m.world.must(m.fs.Remove(path))
+		m.world.must(errors.Join(m.fs.Remove(path), durable.SyncDir(m.fs, m.fs.PathDir(path))))
 	}
 }
 
@@ -196,6 +244,7 @@ func TestDamageIsRefusedAndReplaced(t *testing.T) {
 			m.halt()
 			w.closeWindow()
 			damage(m)
+			m.deleteObjects()
 
 			// Alone, it goes on with the registry, and keeps what is left.
 			m.start().scrubVolume(t.Context(), m.library.All()[0])

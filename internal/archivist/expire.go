@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -24,13 +25,20 @@ type limits struct {
 	expired, floor uint64
 	// cutForBytes is that budget, or zero once it has been raised. Until then they are not fetched again.
 	cutForBytes int64
+	// purged is what had expired when the retention last changed, to the one in retention.
+	purged    uint64
+	retention time.Duration
 }
 
 func (l *limits) Walk(c *codec.C) {
-	c.Version(1)
+	version := uint8(2)
+	c.Versions(&version, 2)
 	codec.Uint(c, &l.expired)
 	codec.Uint(c, &l.floor)
-	codec.Int(c, &l.cutForBytes)
+	if codec.Int(c, &l.cutForBytes); version >= 2 {
+		codec.Uint(c, &l.purged)
+		codec.Int(c, &l.retention)
+	}
 }
 
 // load reads a file beside the volumes, and reports whether it could.
@@ -61,6 +69,7 @@ func (a *Archive) savedLimits() (l limits, ok bool) {
 
 func (a *Archive) enforce(l limits) {
 	a.expiredBefore.Store(l.expired)
+	a.purgedBefore.Store(l.purged)
 	a.oldest.Store(max(l.expired, l.floor))
 }
 
@@ -108,12 +117,17 @@ func (u *upkeep) retained(r wire.PastRetention) (first uint64, err error) {
 func (u *upkeep) expire() error {
 	d := u.directory.Load()
 	present := wire.PastRetention{For: d.Retention.For, Until: max(d.Epoch, max(u.end(), 1)-1)}
-	for _, r := range append([]wire.PastRetention{present}, d.Shorter...) {
+	for i, r := range append([]wire.PastRetention{present}, d.Shorter...) {
 		first, err := u.retained(r)
 		if err != nil {
 			return err
 		}
-		u.expired = max(u.expired, first)
+		if u.expired = max(u.expired, first); i > 0 {
+			u.purged = max(u.purged, first)
+		}
+	}
+	if u.retention != present.For {
+		u.purged, u.retention = u.expired, present.For
 	}
 	if budget := d.Retention.DiskBytes; budget == 0 || budget > u.cutForBytes {
 		// The floor goes down only as far as there is something to fetch. The rest is no gap.
@@ -137,16 +151,18 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 	mayCut := true // Only the oldest epochs are given up.
 	for _, v := range u.library.All() {
 		u.enforce(u.limits)
-		if isLast := v == u.library.Last(); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
+		isLast := v == u.library.Last()
+		if v.SetPurged(!isLast && !v.BeingWritten() && u.holdsPurged(v)); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
 			mayCut = false
 			continue
 		} else if has := v.Epochs(); u.needs(v) {
-			if mayCut = mayCut && len(u.directory.Load().Leased.Within(has)) == 0; !mayCut || v.Damaged() || !u.exceeds(budgetBytes) {
+			if mayCut = mayCut && len(u.directory.Load().Leased.Within(has)) == 0; !mayCut || v.Doomed() || !u.exceeds(budgetBytes) {
 				continue
 			}
 			u.floor, u.cutForBytes = max(u.floor, has.End), budgetBytes
 			u.cfg.Log.Warn("deleting epochs within the retention, to meet the disk budget", "first", has.First, "last", has.End-1)
 		}
+		u.backups.retired.Store(v.Run().Name(), true)
 		if err := u.library.Delete(v); err != nil {
 			return err
 		}
@@ -165,12 +181,12 @@ func (u *upkeep) needs(v *volume.Volume) bool {
 	return slices.ContainsFunc(u.due(), func(due wire.Epochs) bool { return len(only.Within(due)) > 0 })
 }
 
-// exceeds leaves out the damaged volumes. Otherwise the copy that mends one would cost the epochs that it is to save.
+// exceeds leaves out the doomed volumes. Otherwise the copy that replaces one would cost the epochs that it is to save.
 func (u *upkeep) exceeds(budgetBytes int64) bool {
 	var bytes int64
 	for _, v := range u.library.All() {
-		if !v.Damaged() {
-			bytes += v.Bytes()
+		if !v.Doomed() {
+			bytes += v.BudgetBytes()
 		}
 	}
 	return budgetBytes > 0 && bytes > budgetBytes

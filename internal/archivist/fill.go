@@ -2,6 +2,7 @@ package archivist
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,12 +11,14 @@ import (
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file gets from other archives the epochs that this one lacks: those from before it joined, those of an
 // outage or a lost disk, those of a damaged volume, and those in which it lacks a shard.
-// It pulls them as the follower does, with the same checks. A damaged volume of its own is one of the sources.
+// It pulls them as the follower does, with the same checks. A damaged volume of its own is one of the sources,
+// with its objects. A volume with purged epochs is copied in the same way, without those.
 
 const (
 	// Once the sources have failed an epoch maxFailures times in a row, as a damaged one does, the filler
@@ -37,6 +40,8 @@ type filler struct {
 	untried wire.EpochSet
 	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
 	beyondItself wire.EpochSet
+	// replayed are the damaged volumes that have been begun from their first epoch, though that has expired.
+	replayed []*volume.Volume
 	// up are the archives that were so at the last step, which began at stepAt with these sound volumes.
 	up          []wire.Peer
 	stepAt      time.Time
@@ -92,7 +97,7 @@ func (a *Archive) keptElsewhere(d *wire.Archives, keys wire.KeyRange) wire.Epoch
 func (f *filler) wanted(o offers) wire.EpochSet {
 	all := slices.Concat(o.whole.Without(f.library.Complete(isSound)), o.stored.Without(f.library.Epochs(isSound)))
 	for _, v := range f.library.All() {
-		if v.Damaged() {
+		if v.Doomed() {
 			all = append(all, f.onlyIn(v).Without(f.beyondItself.Without(o.some))...)
 		}
 	}
@@ -128,7 +133,7 @@ func (f *filler) hasAllThereIs(epoch uint64) bool {
 
 // onlyIn returns the epochs of which v may have something that no other sound volume has. Any goroutine may call it.
 func (f *filler) onlyIn(v *volume.Volume) wire.EpochSet {
-	others := func(other *volume.Volume) bool { return other != v && !other.Damaged() }
+	others := func(other *volume.Volume) bool { return other != v && !other.Doomed() }
 	partial := f.library.Complete(others).Lacks(v.Epochs()).Without(f.rescuedFrom(v))
 	return wire.SetOf(slices.Concat(partial, f.library.Epochs(others).Lacks(v.Epochs()))...)
 }
@@ -142,12 +147,12 @@ func (f *filler) rescuedFrom(v *volume.Volume) wire.EpochSet {
 // noteRescued compares an epoch's damaged volumes with a sound one, shard by shard. It reports whether that has all they have.
 func (f *filler) noteRescued(epoch uint64) bool {
 	volumes := f.library.Having(epoch, epoch)
-	all := slices.ContainsFunc(volumes, isSound)
+	all := slices.ContainsFunc(volumes, func(v *volume.Volume) bool { return !v.Doomed() })
 	for _, v := range volumes {
-		if !v.Damaged() {
+		if !v.Doomed() {
 			continue
 		}
-		if slices.ContainsFunc(volumes, func(other *volume.Volume) bool { return isSound(other) && hasAllOf(other, v, epoch) }) {
+		if slices.ContainsFunc(volumes, func(other *volume.Volume) bool { return !other.Doomed() && hasAllOf(other, v, epoch) }) {
 			f.rescued.Store(v, withEpochs(f.rescuedFrom(v), epoch, 1))
 		} else {
 			all = false
@@ -166,9 +171,19 @@ func hasAllOf(v, other *volume.Volume, epoch uint64) bool {
 		if lacks, err := v.Lacks(epoch, s.Shard); err == nil && !lacks {
 			return false
 		}
-		lacks, err := other.Lacks(epoch, s.Shard)
-		return err != nil || !lacks
+		return !isKnownToLack(other, epoch, s.Shard)
 	})
+}
+
+func isKnownToLack(v *volume.Volume, epoch uint64, shard uint32) (known bool) {
+	for _, source := range v.Sources() {
+		if lacks, err := source.Lacks(epoch, shard); err == nil {
+			if known = lacks; !lacks {
+				break
+			}
+		}
+	}
+	return known
 }
 
 func withEpochs(set wire.EpochSet, first, count uint64) wire.EpochSet {
@@ -184,14 +199,14 @@ func (f *filler) beginStep(offered offers) {
 		f.up, again = append(f.up, other.ID), again || !slices.Contains(before, other.ID)
 	}
 	if again {
-		f.passed, f.stride = nil, 0
+		f.passed, f.stride, f.replayed = nil, 0, nil
 		f.noteAttempt(func(made attempts) { clear(made.failed) })
 	}
 }
 
 // step stores one epoch, and reports whether there was one to try.
 func (f *filler) step(ctx context.Context) (busy bool, err error) {
-	oldest, next, offered := f.oldest.Load(), f.next.Load(), f.offers()
+	oldest, next, offered := f.oldest.Load(), f.heldFrom(), f.offers()
 	f.beginStep(offered)
 	wanted := f.dueBefore(f.wanted(offered), next)
 	onlyDoubts := len(wanted) == 0
@@ -220,7 +235,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		if !onlyDoubts && !offered.whole.Has(first) && f.noteRescued(first) {
 			return true, nil
 		}
-		if f.puller, err = f.pullerAt(first); err != nil {
+		if f.puller, err = f.pullerAt(f.startFor(first)); err != nil {
 			return true, err
 		}
 	}
@@ -240,12 +255,33 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		if err = pull(f.puller); err != nil {
 			f.leave()
 		}
-	case mayBeDamage(err):
+	case mayBeDamage(err) && !awaitsBucket(err):
 		if f.failures++; f.failures >= maxFailures || p.epoch < oldest || f.stride > 0 && p.sealed == nil {
 			f.passOver(ctx, p.epoch, wanted, offered)
 		}
 	}
 	return true, err
+}
+
+// startFor returns the epoch from which to pull, to get a wanted one. Objects have all the records only at their volume's first.
+func (f *filler) startFor(wanted uint64) uint64 {
+	if wanted == 0 || f.due().Has(wanted-1) || f.sound(wanted-1) != nil || f.sound(wanted) != nil {
+		return wanted
+	}
+	for _, v := range f.library.Having(wanted-1, wanted) {
+		if first := v.Epochs().First; v.Run().Extent().Stored.Has(first) && !slices.Contains(f.replayed, v) {
+			f.replayed = append(f.replayed, v)
+			return first
+		}
+	}
+	return wanted
+}
+
+// awaitsBucket reports whether this archive's own objects were among the sources that failed, and only for now.
+func awaitsBucket(err error) bool {
+	failures, _ := errors.AsType[unsupplied](err)
+	all := errors.Join(failures...)
+	return errors.Is(all, bucket.ErrSilent) || errors.Is(all, bucket.ErrRefused)
 }
 
 func mayBeDamage(err error) bool {
@@ -261,7 +297,7 @@ func isNowhere(epoch uint64, c *change, offered offers) bool {
 // Within the window that would keep the nodes from being asked again.
 func (f *filler) spares(p *puller, c *change, offered offers) bool {
 	return isNowhere(p.epoch, c, offered) ||
-		mayBeDamage(c.err) && (c.wasLacked || f.failures+1 >= maxFailures) && p.epoch < f.directory.Load().WindowStart && f.gains(p)
+		mayBeDamage(c.err) && !awaitsBucket(c.err) && (c.wasLacked || f.failures+1 >= maxFailures) && p.epoch < f.directory.Load().WindowStart && f.gains(p)
 }
 
 // gains reports whether p has got a shard of its epoch that no volume has.
@@ -271,7 +307,7 @@ func (f *filler) gains(p *puller) bool {
 		c := p.changes[s.Shard]
 		return (c == nil || c.err == nil) && !slices.ContainsFunc(volumes, func(v *volume.Volume) bool {
 			lacks, err := v.Lacks(p.epoch, s.Shard)
-			return err != nil || !lacks
+			return err == nil && !lacks || err != nil && !v.Damaged()
 		})
 	})
 }

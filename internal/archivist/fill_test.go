@@ -38,6 +38,7 @@ func (w *world) copyBesideRot(rotten wire.Epochs, last uint64) *member {
 	w.eventually("the source has every epoch", func() bool { return source.reported().Kept.Has(last) })
 	source.halt()
 	source.rewrite(".sst", flipIn(2))
+	source.deleteObjects()
 	source.open()
 	w.closeWindow()
 

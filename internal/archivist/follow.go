@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
@@ -17,11 +18,11 @@ import (
 const (
 	// minVolumeEpochs keeps a very short retention from copying the state all the time.
 	minVolumeEpochs = 8
-	// lostEpochs is how long every holder has to say that it lacks a cut before it is believed.
+	// lostEpochs is how long the follower waits for a cut before it goes on without the shard.
 	lostEpochs = 3
-	// untoldEpochs is the same for the sealers and a table. By then another archive has reported the epoch, if it has it.
+	// untoldEpochs is how long every sealer has to say that it lacks a table before it is believed. By then another archive has reported the epoch, if it has it.
 	untoldEpochs = lostEpochs + wire.ReportEpochs
-	// retryAfterTimes keeps the silent holders of a lacked shard from taking much of the follower's time.
+	// retryAfterTimes keeps a holder that offers a late shard, and does not give it, from taking much of the follower's time.
 	retryAfterTimes = 4
 )
 
@@ -33,10 +34,11 @@ type follower struct {
 	successor     chan *puller
 	stopSuccessor context.CancelFunc
 
-	failedAt time.Time // unless zero, when a shard of this epoch first failed
-	untoldAt uint64    // unless zero, the newest epoch when the sealers began to give no tables
-	// No shard is copied before retryAt, nor while resting, which lasts until the follower has caught up.
-	retryAt time.Time
+	arrears arrears
+	probing sync.WaitGroup
+
+	untoldAt uint64 // unless zero, the newest epoch when the sealers began to give no tables
+	// No shard is copied while resting, which lasts until the follower has caught up.
 	resting bool
 	paced   bool   // the puller has its copyUntil for this epoch
 	slack   uint64 // how far into the window a volume is to start, since the window may move on
@@ -60,9 +62,11 @@ func (f *follower) resume() {
 		}
 	}
 	f.next.Store(next)
+	f.recallArrears()
 }
 
 func (f *follower) run(ctx context.Context) {
+	defer f.probing.Wait()
 	defer func() { f.leave() }()
 	for warnings := newWarnings(); ctx.Err() == nil; {
 		err := f.step(ctx)
@@ -91,44 +95,50 @@ func (f *follower) step(ctx context.Context) (err error) {
 		f.reportSoon()
 		return volume.ErrDamaged
 	}
-	switch err = f.pull(ctx, nil); {
+	if p.writer != nil && p.last != nil {
+		f.catchUp(ctx)
+	}
+	switch err = f.pull(ctx); {
 	case err == nil:
 		f.rollOver(ctx)
 	case errors.Is(err, errGone) && p.epoch < f.next.Load():
 		f.leave() // It was a successor, and the volume that it was catching up from has failed.
 	case errors.Is(err, errGone):
 		// The list of archives is a few epochs old, and may not say yet that another has the epoch.
-		if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(f.pull(ctx, nil), errGone) {
+		if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(f.pull(ctx), errGone) {
 			d := f.directory.Load()
 			f.skipTo(max(p.epoch+1, min(d.WindowStart+f.slack, d.Epoch)), err)
 			f.slack = 2*f.slack + 1
 		}
 	case errors.Is(err, errUntold):
 		f.endureUntold(ctx, err)
-	default:
-		f.endure(ctx, err)
 	}
 	return err
 }
 
-// pull adds the next epoch, without the shards that were lacked and fail again, and those for which givenUp holds.
+// pull adds the next epoch, without the shards that are in arrears, that were lacked and fail again, or that have failed for too long.
 //
 // Copies may take half of what is left of the hold. The follower then catches up without the shards that remain,
 // and goes on with those at the newest epoch. So a copy of any size ends, and the window is never lost to it.
-func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error {
+func (f *follower) pull(ctx context.Context) error {
 	p, d := f.puller, f.directory.Load()
 	if !f.paced {
 		f.paced, f.resting = true, f.resting && p.epoch < d.Epoch
-		switch p.copyUntil = f.byHold(d, max(p.epoch, d.Epoch)) + max(1, f.epochsLeft(d)/2); {
+		switch p.copyUntil = f.byHold(d, max(p.epoch, d.Epoch)) + max(1, f.epochsLeft(d, min(p.epoch, f.awaited.Load()))/2); {
 		case f.sound(p.epoch) != nil:
 			p.copyUntil = wire.NoEpoch
-		case f.resting || time.Now().Before(f.retryAt):
+		case f.resting:
 			p.copyUntil = 0
 		}
 	}
-	p.spares = func(c *change) bool {
+	// While no later epoch is sealed, there is nothing to delay.
+	delays := sync.OnceValue(func() bool {
+		return time.Since(p.firstTry) >= lostEpochs*f.cfg.Settings.EpochInterval &&
+			(d.Epoch > p.epoch || f.askDirectory(&wire.ArchivesRequest{}) == nil && f.directory.Load().Epoch > p.epoch)
+	})
+	p.inArrears, p.spares = overlapping(f.arrears.all), func(c *change) bool {
 		late := someSaid(c.err, wire.TooNew) && p.epoch >= d.Epoch
-		return c.wasLacked && !late || givenUp != nil && givenUp(c.err)
+		return c.wasLacked && !late || delays()
 	}
 	if err := p.pull(ctx); err != nil {
 		return err
@@ -136,18 +146,19 @@ func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error
 	for _, c := range p.lacked {
 		if errors.Is(c.err, errLater) {
 			f.resting = f.resting || p.copyUntil > 0 && p.copyUntil < wire.NoEpoch
-		} else if at := time.Now().Add(retryAfterTimes * c.took); c.took >= callPatience && at.After(f.retryAt) {
-			f.retryAt = at
+		} else {
+			f.arrears.add(arrear{keys: wire.KeyRange{Lo: c.Lo, Hi: c.Hi}, epoch: p.epoch - 1, since: time.Now(), givenUp: c.wasLacked})
 		}
 	}
+	f.publishArrears()
 	f.next.Store(max(f.next.Load(), p.epoch))
-	f.failedAt, f.untoldAt, f.paced, f.slack = time.Time{}, 0, false, 0
+	f.untoldAt, f.paced, f.slack = 0, false, 0
 	return nil
 }
 
-// epochsLeft returns how many more regular seals may come before the follower's leaves the window.
-func (f *follower) epochsLeft(d *wire.Archives) uint64 {
-	last := max(f.puller.epoch, d.Find(f.cfg.Self).Reached) + uint64(d.Retention.Hold/f.cfg.Settings.EpochInterval) + f.cfg.Settings.WindowEpochs
+// epochsLeft returns how many more regular seals may come before an epoch that is held for the follower leaves the window.
+func (f *follower) epochsLeft(d *wire.Archives, epoch uint64) uint64 {
+	last := max(epoch, d.Find(f.cfg.Self).Reached) + uint64(d.Retention.Hold/f.cfg.Settings.EpochInterval) + f.cfg.Settings.WindowEpochs
 	return last - min(last, f.byHold(d, d.Epoch))
 }
 
@@ -164,41 +175,18 @@ func (f *follower) leave() {
 	}
 	f.puller.close()
 	f.puller, f.successor = nil, nil
-	f.failedAt, f.retryAt, f.resting, f.paced = time.Time{}, time.Time{}, false, false
+	f.arrears, f.resting, f.paced = arrears{}, false, false
 }
 
 func (f *follower) skipTo(epoch uint64, why error) {
 	f.cfg.Log.Error("leaving a gap, which only other archives can fill", "first", f.next.Load(), "last", epoch-1, "err", why)
 	f.leave()
 	f.next.Store(epoch)
+	f.publishArrears()
 	f.reportSoon()
 }
 
-// endure follows a failure. The window is held for as long as the hold allows, and then all of it would be lost at
-// once. So half way there, or sooner if no holder has the cut, the follower goes on without the shards that fail.
-func (f *follower) endure(ctx context.Context, err error) {
-	failed, ok := errors.AsType[shardError](err)
-	if !ok {
-		return
-	} else if f.failedAt.IsZero() {
-		f.failedAt = time.Now()
-	}
-	p, d := f.puller, f.directory.Load()
-	var givenUp func(error) bool
-	switch waited := uint64(time.Since(f.failedAt) / f.cfg.Settings.EpochInterval); {
-	case waited < lostEpochs || d.Epoch <= p.epoch:
-	case p.epoch < d.WindowStart, waited >= f.epochsLeft(d) && f.reachesNodes(d.Epoch):
-		givenUp = func(error) bool { return true }
-	case noneHolds(err) && f.isSupplied(d.Epoch, failed.shard):
-		givenUp = noneHolds
-	}
-	// The list of archives may not say yet that another has the cut.
-	if givenUp != nil && f.askDirectory(&wire.ArchivesRequest{}) == nil && f.pull(ctx, givenUp) == nil {
-		f.reportSoon()
-	}
-}
-
-// endureUntold is endure for an epoch whose table of shards nobody gives. It can only be left out whole.
+// endureUntold follows the failure of an epoch whose table of shards nobody gives. It can only be left out whole.
 // Time is counted in the epochs that this archive hears of, so one that is cut off gives up nothing.
 func (f *follower) endureUntold(ctx context.Context, err error) {
 	p, d := f.puller, f.directory.Load()
@@ -207,57 +195,34 @@ func (f *follower) endureUntold(ctx context.Context, err error) {
 	}
 	f.untoldAt = cmp.Or(f.untoldAt, d.Epoch)
 	waited := d.Epoch - max(f.untoldAt, p.epoch)
-	if waited < untoldEpochs || !noneHolds(err) && waited < f.epochsLeft(d) {
+	if waited < untoldEpochs || !noneHolds(err) && waited < f.epochsLeft(d, p.epoch) {
 		return
 	}
-	if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(f.pull(ctx, nil), errUntold) {
+	if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(f.pull(ctx), errUntold) {
 		f.skipTo(max(p.epoch+1, f.next.Load()), err)
 	}
 }
 
-// reachesNodes reports whether some shard can be had at an epoch. If not, it may be this archive that is cut off.
-func (f *follower) reachesNodes(epoch uint64) bool {
-	const samples = 8
-	shards := f.puller.sealed.shards
-	for i := 0; i < len(shards); i += 1 + len(shards)/samples {
-		if f.isSupplied(epoch, &shards[i]) {
-			return true
-		}
-	}
-	return false
-}
-
-// isSupplied reports whether somebody gives a page list for a shard's keys at an epoch.
-func (f *follower) isSupplied(epoch uint64, shard *wire.SealedShard) bool {
-	s, err := f.sealedAt(epoch, wire.KeyRange{Lo: shard.Lo, Hi: shard.Hi})
-	for i := 0; err == nil && i < len(s.shards); i++ {
-		then := &s.shards[i]
-		request := &wire.PagesRequest{Pull: wire.Pull{Shard: then.Shard, Cut: wire.Mark{Seq: then.Cut.Seq, Epoch: epoch}}}
-		err = f.firstOf(f.sourcesOf(then, epoch, f.puller.keys), func(peer wire.Peer) error {
-			_, err := ask[*wire.PageEdits](f.Archive, peer, request)
-			return err
-		})
-	}
-	return err == nil
-}
-
-// outgrown reports whether a volume has had its share of the retention, of the disk budget, or of bytes.
+// outgrown reports whether a volume has had its share of the retention, of the disk budget, or of bytes, or has purged epochs.
 func (a *Archive) outgrown(v *volume.Writer) bool {
 	r, leastBytes := a.directory.Load().Retention, a.cfg.VolumeBytes
 	if r.DiskBytes > 0 {
 		leastBytes = min(leastBytes, r.DiskBytes/4)
 	}
-	return v.Outgrown(leastBytes, max(minVolumeEpochs, uint64(r.For/a.cfg.Settings.EpochInterval/2)))
+	return a.holdsPurged(v.Volume) && v.Next() > a.purgedBefore.Load() || v.Outgrown(leastBytes, max(minVolumeEpochs, uint64(r.For/a.cfg.Settings.EpochInterval/2)))
 }
 
 // rollOver starts a successor when it is time, and goes on with one that has made its copy.
 // That then catches up from the old volume, which so ends with epochs that both have.
 func (f *follower) rollOver(ctx context.Context) {
+	if f.awaited.Load() != wire.NoEpoch {
+		return // Late shards go into the volume that is being written.
+	}
 	select {
 	case next := <-f.successor:
 		if f.stopSuccessor(); next != nil {
 			f.puller.close()
-			f.puller = next
+			f.puller, f.arrears = next, arrears{}
 		}
 		f.successor = nil
 		return
@@ -276,6 +241,8 @@ func (f *follower) rollOver(ctx context.Context) {
 				f.cfg.Log.Warn("cannot begin the next volume yet", "err", err)
 				wait.For(ctx, avoidFor)
 			}
+		} else {
+			f.awaitBackup(ctx, next.writer.Volume) // Until then only the old volume's epochs are of use in a bucket.
 		}
 		done <- next
 	}()

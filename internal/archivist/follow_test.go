@@ -271,13 +271,13 @@ func TestInterimSealsLeaveACopyItsHalfOfTheHold(t *testing.T) {
 	d := &wire.Archives{Retention: wire.Retention{Hold: hold * interval}, All: []wire.ArchiveInfo{{PeerInfo: wire.PeerInfo{ID: wire.Archive(1)}}}}
 	f := &follower{Archive: &Archive{cfg: Config{Self: wire.Archive(1), Settings: w.Settings}}}
 	f.cfg.Settings.EpochInterval, f.puller = interval, &puller{Archive: f.Archive}
-	left := f.epochsLeft(d)
+	left := f.epochsLeft(d, 0)
 	f.puller.copyUntil = left / 2
 	for regular := range left {
 		d.Epoch, d.All[0].HoldInterims = 2*regular, regular
 		f.directory.Store(d)
-		if err := f.puller.mayGoOn(t.Context(), &change{}); f.epochsLeft(d) != left-regular || (err == nil) != (regular < left/2) {
-			t.Errorf("after %d halved epochs, %d of %d are left, and the copy gets %v", regular, f.epochsLeft(d), left, err)
+		if err := f.puller.mayGoOn(t.Context(), &change{}); f.epochsLeft(d, 0) != left-regular || (err == nil) != (regular < left/2) {
+			t.Errorf("after %d halved epochs, %d of %d are left, and the copy gets %v", regular, f.epochsLeft(d, 0), left, err)
 		}
 	}
 }

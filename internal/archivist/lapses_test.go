@@ -45,7 +45,7 @@ func TestAVolumeThatCannotBeOpenedYetIsNoGap(t *testing.T) {
 	for _, fault := range []error{syscall.EIO, syscall.ENOMEM} {
 		t.Run(fault.Error(), func(t *testing.T) {
 			w, m := killedAfter(t, 5)
-			files := m.filesOf("")
+			files := append(m.filesOf(""), m.objects()...)
 			heal := m.failCalls(fault, func(op errorfs.Op) bool {
 				return (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && slices.Contains(files, op.Path)
 			})
@@ -77,6 +77,7 @@ func TestOnlyAFaultThatMayPassMakesOthersWaitForAVolume(t *testing.T) {
 				w.sealNoise(40)
 				m.keeps(0, 6)
 				m.kill()
+				m.deleteObjects()
 				m.failCalls(fault, func(op errorfs.Op) bool { return op.Kind == kind && strings.Contains(op.Path, name) })
 				if m.open().library.Find(2) != nil {
 					return // It opens without that call.
@@ -90,6 +91,7 @@ func TestOnlyAFaultThatMayPassMakesOthersWaitForAVolume(t *testing.T) {
 	for _, name := range []string{"MANIFEST", "marker"} {
 		t.Run("no log and no "+name, func(t *testing.T) {
 			_, m := killedAfter(t, 5)
+			m.deleteObjects()
 			m.delete(".log")
 			m.delete(name)
 			m.start().sealUntil("follows", func(r *wire.ArchiveInfo) bool { return r.Next > 8 })
@@ -104,7 +106,9 @@ func TestAVolumeNeedsNoFileOfOptions(t *testing.T) {
 	_, m := archived(t, 5)
 	m.halt()
 	m.rewrite("OPTIONS", func(data []byte) []byte { return append([]byte("damage\n"), data...) })
-	m.open().proves(0, 5)
+	m.start().scrubVolume(t.Context(), m.library.All()[0])
+	m.isMended()
+	m.proves(0, 5)
 }
 
 func TestAnArchiveStartsOnADiskThatTakesNoNewFile(t *testing.T) {
@@ -134,9 +138,10 @@ func TestNoEpochIsReportedFromADeletedFile(t *testing.T) {
 				w.eventually("the epoch is reported", func() bool { return m.reported().Kept.Has(w.epoch()) })
 			}
 			m.kill()
-			if m.open().proves(7, 9); name == ".log" {
-				m.proves(0, 6)
-			}
+			w.closeWindow()
+			m.start().scrubVolume(t.Context(), m.library.All()[0])
+			m.isMended()
+			m.proves(0, 9)
 		})
 	}
 }

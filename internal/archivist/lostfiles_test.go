@@ -1,7 +1,10 @@
 package archivist
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
-// This file tests that a file which a volume has lost costs no more than the records in it.
+// This file tests that a lost file of an index costs nothing, and with a lost object no more than that had.
 
 // tabledEpochs are sealed by inThreeTables.
 const tabledEpochs = 9
@@ -101,6 +104,10 @@ func TestASoleArchiveLosesNothingWithAFileThatHasNoRecords(t *testing.T) {
 				}
 			}
 		},
+		"no table":     func(m *member) { m.delete(".sst") },
+		"no index":     (*member).deleteIndexes,
+		"no objects":   (*member).deleteObjects,
+		"only objects": func(m *member) { m.world.must(m.fs.RemoveAll(m.dir)) },
 		// A copy that is made during a compaction has a manifest that names the inputs, and only the outputs.
 		"a table under another number": func(m *member) {
 			path, _ := m.tableWith(5)
@@ -142,15 +149,23 @@ func TestALostTableCostsOnlyItsOwnRecords(t *testing.T) {
 			t.Parallel()
 			m := newWorld(t, readstest.Options{}).inThreeTables(1, false)[0]
 			m.loseTable(5, fault)
-			m.start().sealUntil("reports the damage", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 })
-			m.proves(0, 3)
-			if _, err := m.Key(nil, 8, []byte("z")); err != nil {
-				t.Errorf("a sound shard of a later epoch: %v", err)
-			}
-			if _, err := m.Key(nil, 8, []byte("a005")); err == nil {
-				t.Error("it answers for the lost record")
-			}
+			m.start().scrubVolume(t.Context(), m.library.All()[0])
+			m.isMended()
+			m.proves(0, tabledEpochs)
 		})
+	}
+}
+
+func TestAnEpochThatBothIndexAndObjectsHaveLostCostsNoEarlierOne(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m := w.inThreeTables(1, false)[0]
+	m.loseTable(5, tableFaults["missing"])
+	m.rewriteObjects(flipIn(5))
+	m.start().sealUntil("reports the damage", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 })
+	w.eventually("all that is left has been copied", func() bool { return m.prove(4) == nil })
+	m.proves(0, 4)
+	if _, err := m.Key(nil, 8, []byte("a005")); err == nil {
+		t.Error("it answers for the lost record")
 	}
 }
 
@@ -162,6 +177,7 @@ func TestArchivesThatHaveLostDifferentTablesMendEachOther(t *testing.T) {
 				pair := newWorld(t, readstest.Options{}).inThreeTables(2, false)
 				for i, m := range pair {
 					m.loseTable(lost[i], fault)
+					m.rewriteObjects(flipIn(lost[i])) // Otherwise it would need no other.
 				}
 				for _, m := range pair {
 					m.start().scrubVolume(t.Context(), m.library.All()[0])
@@ -172,5 +188,72 @@ func TestArchivesThatHaveLostDifferentTablesMendEachOther(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A copy takes each file at another moment, while tables are joined and logs are used again.
+func TestAFileByFileCopyKeepsTheEpochsOfTheFilesThatItGot(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m := w.inThreeTables(1, true)[0]
+	old := map[string][]byte{}
+	for _, path := range m.filesOf("MANIFEST") {
+		old[path], _ = durable.ReadFile(m.fs, path)
+	}
+	m.start()
+	w.sealRandom(6)
+	m.keeps(0, w.epoch())
+	m.halt()
+	m.delete("MANIFEST")
+	for path, data := range old {
+		w.must(durable.WriteFile(m.fs, path, data))
+	}
+	w.closeWindow()
+	last := w.epoch()
+	m.start().isMended()
+	m.proves(0, last)
+}
+
+func TestAnOldLogDoesNotHideLaterEpochs(t *testing.T) {
+	w, m := killedAfter(t, 3)
+	old := m.pebbleFiles()
+	m.start()
+	w.sealRandom(4)
+	m.keeps(0, 7)
+	m.halt()
+	m.delete("MANIFEST")
+	m.delete("summary")
+	for path, data := range old {
+		w.must(durable.WriteFile(m.fs, path, []byte(data)))
+	}
+	w.closeWindow()
+	m.start().isMended()
+	m.proves(0, 7)
+}
+
+func TestNoEpochIsCommittedToAFileThatWasCutShort(t *testing.T) {
+	for _, name := range []string{".log", "MANIFEST"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, readstest.Options{})
+			m := w.join(wire.KeyRange{})
+			m.fs, m.dir = vfs.Default, filepath.Join(t.TempDir(), "volumes")
+			m.start()
+			w.sealRandom(3)
+			m.keeps(0, 3)
+			for _, path := range m.filesOf(name) {
+				w.must(os.Truncate(path, 10))
+			}
+			w.sealRandom(3)
+			m.keeps(0, 6)
+			crashed := t.TempDir()
+			defer m.halt()
+			w.eventually("its files are copied", func() bool {
+				return errors.Join(os.RemoveAll(crashed), os.CopyFS(crashed, os.DirFS(filepath.Dir(m.dir)))) == nil
+			})
+			m.halt()
+			m.dir = filepath.Join(crashed, "volumes")
+			w.closeWindow()
+			m.start().isMended()
+			m.proves(0, 6)
+		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 // This file puts archives through random damage, restarts and expiry. A seed fixes those, but not the order of goroutines.
@@ -74,6 +75,16 @@ func (o *ordeal) damage() {
 		if i := o.random.IntN(5); i < 2 {
 			o.archives[i].rewrite(".log", func(data []byte) []byte { return bytes.ReplaceAll(data, mark, make([]byte, len(mark))) })
 		}
+	}
+	// Each epoch but the first has one segment. Some volume must have that first one, or nothing could be begun.
+	for epoch := 1; epoch < len(o.archives[0].objects()); epoch++ {
+		if i := o.random.IntN(5); i < 2 {
+			m := o.archives[i]
+			o.must(durable.WriteFile(m.fs, m.objects()[epoch], []byte("damage")))
+		}
+	}
+	if i := o.random.IntN(4); i < 2 {
+		o.archives[i].deleteIndexes()
 	}
 	for _, m := range o.archives[2:] {
 		files := slices.DeleteFunc(slices.Sorted(slices.Values(m.filesOf(""))), func(path string) bool { return strings.HasSuffix(path, "LOCK") })

@@ -29,6 +29,8 @@ var (
 type peers struct {
 	// silent has those failures that say nothing of what the peer has.
 	failed, silent lastTimes
+	// slow has those of the silent ones that took all of callPatience.
+	slow lastTimes
 }
 
 // lastTimes has when something last happened to each peer.
@@ -70,17 +72,22 @@ func (p *peers) inTurn(all []wire.Peer) []wire.Peer {
 }
 
 // ask puts a request to a peer, or to this archive itself.
-func ask[T wire.Message](a *Archive, to wire.Peer, request wire.Message) (none T, _ error) {
+func ask[T wire.Message](a *Archive, to wire.Peer, request wire.Message) (T, error) {
 	if to == a.cfg.Self {
 		return wire.As[T](a.Answer(request))
 	}
+	return askWithin[T](a, to, request, a.peers.avoided(to).IsZero())
+}
+
+func askWithin[T wire.Message](a *Archive, to wire.Peer, request wire.Message, impatient bool) (none T, _ error) {
 	var reply T
 	var err error
 	call := func() { reply, err = wire.As[T](a.cfg.Call(to, request)) }
-	if !a.peers.avoided(to).IsZero() {
+	if !impatient {
 		call()
 	} else if !wait.Within(callPatience, call) {
 		a.peers.silent.note(to)
+		a.peers.slow.note(to)
 		return none, errSilent
 	}
 	if failure, refused := errors.AsType[*wire.Failure](err); err != nil && (!refused || failure.Code == wire.Waiting) {

@@ -45,6 +45,12 @@ type puller struct {
 	copyUntil uint64
 	// mends has it seek the shards that this archive's other volumes lack.
 	mends bool
+	// inArrears, unless nil, says which keys are not to be asked for. The others' holders then get little patience.
+	inArrears func(lo, hi []byte) bool
+	// late, unless nil, has it add the shards with such keys to an epoch that lacks them.
+	late func(lo, hi []byte) bool
+	// firstTry is when the epoch's shards were first asked for, and thisTry when they last were.
+	firstTry, thisTry time.Time
 	// lacked has the changes that the last epoch was added without.
 	lacked []*change
 }
@@ -67,7 +73,6 @@ type change struct {
 	lister         wire.Peer
 	begun, checked bool // the volume has some of its rows, or the right ones
 	err            error
-	took           time.Duration
 }
 
 // A shardError says which shard kept an epoch from being added.
@@ -89,7 +94,7 @@ func (a *Archive) newPuller(epoch uint64) *puller {
 func (a *Archive) pullerAt(epoch uint64) (*puller, error) {
 	p := a.newPuller(epoch)
 	for _, v := range slices.Backward(a.library.All()) {
-		if has := v.Epochs(); has.End != epoch || has.First == epoch || v.Damaged() || v.BeingWritten() {
+		if has := v.Epochs(); has.End != epoch || has.First == epoch || v.Doomed() || v.BeingWritten() {
 			continue
 		}
 		writer, last, err := v.Extend()
@@ -117,11 +122,18 @@ func (p *puller) pull(ctx context.Context) error {
 	if err := p.library.Room(); err != nil {
 		return err
 	}
-	s, err := p.sealedAt(p.epoch, p.keys)
+	sealedAt := p.sealedAt
+	if p.late != nil {
+		sealedAt = p.toldAt
+	}
+	s, err := sealedAt(p.epoch, p.keys)
 	if (errors.Is(err, errGone) || errors.Is(err, errUntold)) && p.sealed != nil {
 		s = p.sealed // What has been copied is worth keeping.
 	} else if err != nil {
 		return err
+	}
+	if p.thisTry = time.Now(); p.sealed == nil {
+		p.firstTry = p.thisTry
 	}
 	if p.sealed = s; p.writer == nil {
 		if err := p.cfg.Fits(len(s.shards)); err != nil && p.end() == 0 {
@@ -134,8 +146,11 @@ func (p *puller) pull(ctx context.Context) error {
 			return err
 		}
 	}
-	changes := p.changesTo(s)
-	if err := p.fetchAll(ctx, changes); err != nil {
+	changes, err := p.changesTo(s)
+	if err == nil {
+		err = p.fetchAll(ctx, changes)
+	}
+	if err != nil {
 		return err
 	}
 	var lacked []*change
@@ -144,7 +159,7 @@ func (p *puller) pull(ctx context.Context) error {
 		switch lists[c.Shard] = nil; {
 		case c.err == nil:
 			lists[c.Shard], p.slices[c.Shard] = c.list, c.slice
-		case errors.Is(c.err, errLater) || p.spares != nil && p.spares(c):
+		case errors.Is(c.err, errArrears) || errors.Is(c.err, errLater) && p.late == nil || p.spares != nil && p.spares(c):
 			lacked = append(lacked, c)
 		default:
 			for i := 0; i < len(s.tellers) && c.list == nil; i++ {
@@ -157,7 +172,7 @@ func (p *puller) pull(ctx context.Context) error {
 		return err
 	}
 	if i := slices.IndexFunc(lacked, func(c *change) bool { return !c.wasLacked }); i >= 0 {
-		p.cfg.Log.Error("going on without some shards", "epoch", p.epoch, "shards", len(lacked), "first", lacked[i].Shard, "err", lacked[i].err)
+		p.cfg.Log.Warn("going on without some shards", "epoch", p.epoch, "shards", len(lacked), "first", lacked[i].Shard, "err", lacked[i].err)
 	}
 	p.epoch, p.last, p.lacked, p.changes, p.sealed, p.resumed = p.epoch+1, s.shards, lacked, nil, nil, false
 	p.storedEpochs.Add(1)
@@ -165,12 +180,21 @@ func (p *puller) pull(ctx context.Context) error {
 }
 
 // changesTo returns a change for each shard that is not as it was in the last epoch.
-func (p *puller) changesTo(s *sealed) (changes []*change) {
+func (p *puller) changesTo(s *sealed) (changes []*change, _ error) {
 	if p.changes == nil {
 		p.changes = map[uint32]*change{}
 	}
 	for i := range s.shards {
 		shard := &s.shards[i]
+		if p.late != nil {
+			if !p.late(shard.Lo, shard.Hi) {
+				continue
+			} else if lacks, err := p.writer.Lacks(p.epoch, shard.Shard); err != nil {
+				return nil, err
+			} else if !lacks {
+				continue
+			}
+		}
 		c := &change{SealedShard: shard, slice: p.slices[shard.Shard]}
 		if at := sort.Search(len(p.last), func(i int) bool { return page.Below(shard.Lo, p.last[i].Hi) }); at < len(p.last) && p.last[at].Covers(shard.Lo) {
 			if c.older = p.writer.LastList(p.last[at].Shard); c.older != nil {
@@ -179,28 +203,35 @@ func (p *puller) changesTo(s *sealed) (changes []*change) {
 			c.wasLacked = c.older == nil
 		}
 		if c.continues() && c.before.Data == shard.Data && c.older.HasRange(shard) {
-			continue
+			if p.late == nil {
+				continue
+			}
+			c.list = c.older
 		}
 		if earlier := p.changes[shard.Shard]; earlier != nil {
 			if c.slice, c.begun = earlier.slice, earlier.begun; earlier.Data == shard.Data && earlier.list != nil && earlier.list.HasRange(shard) {
 				c.list, c.lister, c.checked = earlier.list, earlier.lister, earlier.checked
 			}
 		}
-		c.sources = p.sourcesOf(shard, p.epoch, p.keys)
+		c.sources = p.sourcesOf(shard)
 		changes, p.changes[shard.Shard] = append(changes, c), c
 	}
-	return changes
+	return changes, nil
 }
 
 // continues reports whether the last epoch had the shard too.
 func (c *change) continues() bool { return c.before != nil && c.before.Shard == c.Shard }
 
-// sourcesOf returns whom to ask for a cut: the backups, the other holders, the primary, and the archives.
-// The nodes are spared an epoch that a sound volume has.
-func (a *Archive) sourcesOf(shard *wire.SealedShard, epoch uint64, keys wire.KeyRange) []wire.Peer {
-	if a.sound(epoch) != nil {
-		return a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch)
+// sourcesOf returns whom to ask for a cut. The nodes are spared an epoch that a sound volume has.
+func (p *puller) sourcesOf(shard *wire.SealedShard) []wire.Peer {
+	if p.late == nil && p.sound(p.epoch) != nil {
+		return p.archivesWith(page.MaxKey(shard.Lo, p.keys.Lo), p.epoch)
 	}
+	return p.holdersOf(shard, p.epoch, p.keys)
+}
+
+// holdersOf returns the backups, the other holders, the primary, and the archives.
+func (a *Archive) holdersOf(shard *wire.SealedShard, epoch uint64, keys wire.KeyRange) []wire.Peer {
 	backups := slices.DeleteFunc(slices.Clone(shard.Members), func(p wire.Peer) bool { return p == shard.Primary })
 	first := a.cfg.Self.Number() % max(1, len(backups))
 	all := slices.Concat(backups[first:], backups[:first], shard.Learners, shard.Leaving)
@@ -216,12 +247,10 @@ func (p *puller) fetchAll(ctx context.Context, changes []*change) error {
 	group.SetLimit(int(min(max(2, p.cfg.MemoryBytes/16*pullsShare/shardBytes), maxShardsAtOnce)))
 	for _, c := range changes {
 		group.Go(func() error {
-			began := time.Now()
 			c.err = p.fetch(ctx, c)
-			if _, isPeers := errors.AsType[unsupplied](c.err); c.err != nil && !isPeers && !errors.Is(c.err, errLater) {
+			if _, isPeers := errors.AsType[unsupplied](c.err); c.err != nil && !isPeers && !errors.Is(c.err, errLater) && !errors.Is(c.err, errArrears) {
 				return fmt.Errorf("shard %d: %w", c.Shard, c.err)
 			}
-			c.took = time.Since(began)
 			return nil
 		})
 	}
@@ -231,8 +260,10 @@ func (p *puller) fetchAll(ctx context.Context, changes []*change) error {
 func (p *puller) fetch(ctx context.Context, c *change) error {
 	if c.checked {
 		return nil
+	} else if p.inArrears != nil && p.inArrears(c.Lo, c.Hi) {
+		return errArrears
 	}
-	if v := p.sound(p.epoch); v != nil && !p.mends {
+	if v := p.sound(p.epoch); v != nil && !p.mends && p.late == nil {
 		if lacks, err := v.Lacks(p.epoch, c.Shard); err != nil || lacks {
 			c.wasLacked = true
 			return cmp.Or(err, errLater)
@@ -244,14 +275,7 @@ func (p *puller) fetch(ctx context.Context, c *change) error {
 	if err := p.fetchList(c); err != nil {
 		return err
 	}
-	tried := c.list
-	err := p.fetchRows(ctx, c)
-	// Archives that have lost a step may all give the true digests with false fences.
-	if list := p.pieceList(c, err); list != nil && len(list.Unlike(tried)) > 0 {
-		c.list = list
-		return p.fetchRows(ctx, c)
-	}
-	return err
+	return p.fetchRows(ctx, c)
 }
 
 // mayGoOn returns why work on c must stop, or nil.
@@ -260,6 +284,16 @@ func (p *puller) mayGoOn(ctx context.Context, c *change) error {
 		return own(cmp.Or(ctx.Err(), errLater))
 	}
 	return own(ctx.Err())
+}
+
+// askOf is ask. If the request is small and the follower waits for it, no peer gets longer for having failed, nor a second chance in one try.
+func askOf[T wire.Message](p *puller, to wire.Peer, request wire.Message, small bool) (none T, _ error) {
+	if !small || p.inArrears == nil || to == p.cfg.Self {
+		return ask[T](p.Archive, to, request)
+	} else if !p.peers.slow.since(to, p.thisTry).IsZero() {
+		return none, errSilent
+	}
+	return askWithin[T](p.Archive, to, request, true)
 }
 
 func (p *puller) pullOf(c *change, withBase bool) wire.Pull {
@@ -287,9 +321,6 @@ func (p *puller) fetchList(c *change) (err error) {
 		}
 		return err
 	})
-	if list := p.pieceList(c, err); list != nil {
-		c.list, err = list, nil
-	}
 	return err
 }
 
@@ -299,7 +330,7 @@ func (p *puller) listFrom(peer wire.Peer, c *change, withBase bool) (list *volum
 	var pages []wire.PageInfo
 	reply := &wire.PageEdits{More: true}
 	for reply.More {
-		if reply, err = ask[*wire.PageEdits](p.Archive, peer, request); err != nil {
+		if reply, err = askOf[*wire.PageEdits](p, peer, request, true); err != nil {
 			return nil, err
 		}
 		pages = append(pages, reply.Pages...)

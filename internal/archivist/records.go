@@ -45,9 +45,6 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 			return nil, nil
 		})
 	}
-	if ok, failed := p.pieceRows(c, wrong, err); ok || failed != nil {
-		err = own(failed)
-	}
 	if c.checked = err == nil; !c.checked && !errors.Is(err, errLater) {
 		// The commitment does not bind the list's fences, so those may be what is false.
 		p.peers.failed.note(c.lister)
@@ -127,19 +124,7 @@ type transfer struct {
 }
 
 func (t *transfer) aim(list *volume.List, indexes []int) {
-	t.left, t.roomRecords = rangesOf(list, indexes), maxPageRecords*len(indexes)
-}
-
-// rangesOf returns the keys of some ascending pages, with neighbours joined.
-func rangesOf(list *volume.List, indexes []int) (ranges []wire.KeyRange) {
-	for n, i := range indexes {
-		if n > 0 && indexes[n-1] == i-1 {
-			ranges[len(ranges)-1].Hi = list.Keys(i).Hi
-		} else {
-			ranges = append(ranges, list.Keys(i))
-		}
-	}
-	return ranges
+	t.left, t.roomRecords = list.Ranges(indexes), maxPageRecords*len(indexes)
 }
 
 // records takes a transfer as far as a peer can.
@@ -149,7 +134,7 @@ func (p *puller) records(ctx context.Context, peer wire.Peer, c *change, t *tran
 			return err
 		}
 		request := &wire.RecordsRequest{Pull: t.pull, Ranges: slices.Clone(t.left[:min(len(t.left), wire.MaxPulledRanges)])}
-		reply, err := ask[*wire.Records](p.Archive, peer, request)
+		reply, err := askOf[*wire.Records](p, peer, request, t.pull.Base != nil)
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func (w *world) newEmptyNode() *emptyNode {
 	w.tb.Cleanup(func() { w.must(s.Close()) })
 	n := &emptyNode{world: w, store: s}
 	n.archives = &rescue.Archives{
-		Self: wire.Node(1), List: func() (*wire.Archives, error) { return w.listed(), nil }, Learn: func([]wire.PeerInfo) {},
+		List: func() (*wire.Archives, error) { return w.listed(), nil }, Learn: func([]wire.PeerInfo) {},
 		Call: func(to wire.Peer, request wire.Message) (wire.Message, error) {
 			n.calls++
 			return w.call(wire.Node(1), to, request)

@@ -54,7 +54,7 @@ func (a *Archive) sources(d *wire.Archives) (sources []wire.Peer) {
 	keys, made := d.Find(a.cfg.Self).Keys, a.attemptsMade()
 	// It can begin an epoch only if the others have that of all its keys.
 	possible := wire.SetOf(slices.Concat(d.Stored(keys, a.cfg.Self), a.library.Epochs(isAny))...)
-	lacked := a.dueBefore(possible.Without(a.library.Complete(isSound)), max(a.next.Load(), d.WindowStart))
+	lacked := a.dueBefore(possible.Without(a.library.Complete(isSound)), max(a.heldFrom(), d.WindowStart))
 	for _, other := range d.All {
 		if other.ID != a.cfg.Self && other.Keys.Overlaps(keys.Lo, keys.Hi) &&
 			len(lacked.Among(other.Kept).Without(made.failed[other.ID]).Without(made.drained[other.ID])) > 0 {

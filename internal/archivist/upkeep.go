@@ -83,8 +83,12 @@ func (a *Archive) newUpkeep() *upkeep {
 func (u *upkeep) run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
-	// The filler must know what has expired.
-	fill := sync.OnceFunc(func() { filling.Go(func() { u.filler.run(ctx) }) })
+	// These must know what has expired.
+	fill := sync.OnceFunc(func() {
+		filling.Go(func() { u.filler.run(ctx) })
+		filling.Go(func() { u.tendVolumes(ctx) })
+		filling.Go(func() { u.keepSweeping(ctx) })
+	})
 	settings := &u.cfg.Settings
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
 	reportedAt := u.startedAt
@@ -120,15 +124,16 @@ func (a *Archive) unopened() (epochs wire.EpochSet, why error) {
 }
 
 func (u *upkeep) report() *wire.ArchiveReport {
+	next := u.next.Load() // An epoch's arrears are published before it is passed.
 	r := &wire.ArchiveReport{
-		Next: u.next.Load(), Expired: u.expired, Oldest: u.oldest.Load(),
+		Next: min(next, u.awaited.Load()), Backup: u.reviewBackup(), Expired: u.expired, Oldest: u.oldest.Load(),
 		Bytes: u.library.Bytes(), Full: u.library.Room() != nil, OverBudget: u.overBudget.Load(),
 		StoredStatement: 1,
 	}
 	if held := u.storedStatement.Load(); held != nil {
 		r.StoredStatement = max(1, held.Epoch)
 	}
-	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
+	r.Seen = max(u.directory.Load().Epoch, max(next, 1)-1)
 	unopened, _ := u.unopened()
 	r.Kept = wire.SetOf(slices.Concat(unopened, u.library.Epochs(isAny))...).Among(u.due())
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
@@ -148,6 +153,7 @@ func (a *Archive) scrub(ctx context.Context) {
 		all := slices.Clone(a.library.All())
 		rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 		for _, v := range all {
+			_ = a.scrubObjects(ctx, v, false) // The volume's routine reports a store that fails.
 			a.scrubVolume(ctx, v)
 		}
 	}

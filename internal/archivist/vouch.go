@@ -8,10 +8,11 @@ import (
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file vouches for an archive's epochs before another is removed. Damage may have come since the last
-// scrub, and afterwards there would be no copy to mend it from, so every volume is read again.
+// scrub, and afterwards there would be no copy to mend it from, so every volume's objects are read again.
 
 type vouching struct {
 	mu sync.Mutex
@@ -64,7 +65,7 @@ func (a *Archive) rereadVolumes(ctx context.Context) (asGood wire.EpochSet, _ er
 		if has := v.Epochs(); has.First == has.End || v.Damaged() {
 			continue
 		}
-		if err := v.Reread(ctx); errors.Is(err, volume.ErrDeleted) || v.Damaged() {
+		if err := a.rereadVolume(ctx, v); v.Damaged() || !slices.Contains(a.library.All(), v) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -78,6 +79,22 @@ func (a *Archive) rereadVolumes(ctx context.Context) (asGood wire.EpochSet, _ er
 		}
 	}
 	return asGood, nil
+}
+
+// rereadVolume returns nil once the home has sound objects for all of v. Those that it lacks are stored again from the index.
+func (a *Archive) rereadVolume(ctx context.Context, v *volume.Volume) error {
+	has := v.Epochs()
+	if err := a.scrubObjects(ctx, v, true); err != nil {
+		return err
+	}
+	for !v.Damaged() && len(v.Unexported().Within(has)) > 0 && slices.Contains(a.library.All(), v) {
+		if err, failed := a.backups.troubles.Load("volume " + v.Run().Name()); failed && !errors.Is(err.(error), errUnfinished) {
+			return err.(error)
+		} else if !wait.For(ctx, a.pause()) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // noneHasMore reports whether each of some archives that has an epoch says that it lacks each shard which v does.

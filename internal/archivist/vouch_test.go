@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/statements"
 )
 
 func TestAnArchiveIsNotReadyWhileItCanGetMoreOfThePast(t *testing.T) {
@@ -75,22 +75,28 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 				t.Fatalf("a sound archive vouches for %v", got)
 			}
 			m.proves(0, 5) // That fills its caches.
+			m.halt()       // And this gives it a table.
+			m.start().proves(0, 5)
 			fs, spoiled := m.cfg.FS, m.library.All()[0]
 			volumes, err := fs.List(m.cfg.Dir)
 			w.must(err)
 			for _, name := range slices.DeleteFunc(volumes, func(name string) bool {
-				return strings.HasPrefix(name, statements.FileName)
+				_, _, isVolume := objects.ParseRunName(name)
+				return !isVolume
 			}) {
 				w.must(spoil(fs, fs.PathJoin(m.cfg.Dir, name)))
 			}
+			m.rewriteObjects(flipAt(50))
 			got := m.vouches(7)
-			if !spoiled.Damaged() {
+			if !spoiled.Damaged() && m.Stats().LostObjects == 0 {
 				t.Errorf("it has not noticed, and vouches for %v", got)
 			}
-			// It may have copied some epochs meanwhile, from files that it had open.
+			// It may have stored some epochs again meanwhile, from files that it had open.
 			m.halt()
-			m.open()
+			m.deleteIndexes()
+			m.start()
 			for _, run := range got {
+				w.eventually("what it has vouched for is proven", func() bool { return m.prove(run.End-1) == nil })
 				m.proves(run.First, run.End-1)
 			}
 		})

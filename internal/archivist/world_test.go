@@ -3,8 +3,10 @@ package archivist
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -24,6 +26,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -31,6 +34,10 @@ import (
 const interval = 4 * time.Millisecond
 
 var began = time.Now()
+
+var logLevel = slog.LevelError
+
+func init() { flag.TextVar(&logLevel, "log", logLevel, "the least `level` of the archives' logs") }
 
 // A world is real nodes' read paths and stores, under a stand-in for the sealers, and real archives.
 type world struct {
@@ -58,6 +65,7 @@ type member struct {
 	id          wire.Peer
 	fs          vfs.FS
 	dir         string
+	bucket      bucket.Store
 	volumeBytes int64
 	memoryBytes int64
 	lost        []wire.Peer
@@ -188,6 +196,8 @@ func (w *world) join(keys wire.KeyRange) *member {
 	return m
 }
 
+func (m *member) objectsDir() string { return m.fs.PathJoin(m.fs.PathDir(m.dir), "objects") }
+
 // open gives the archive a lease, since it does not run and cannot get one.
 func (m *member) open() *member {
 	m.openUnleased().lease.until.Store(math.MaxInt64)
@@ -203,8 +213,8 @@ func (m *member) openUnleased() *member {
 	}
 	m.located.Clear()
 	a, err := Open(Config{
-		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: disk, Dir: m.dir, VolumeBytes: m.volumeBytes,
-		MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
+		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: disk, Dir: m.dir, ObjectsDir: m.objectsDir(), Bucket: m.bucket, VolumeBytes: m.volumeBytes,
+		MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: logLevel})),
 		Call: func(to wire.Peer, request wire.Message) (wire.Message, error) {
 			_, asksStatement := request.(*wire.StatementRequest)
 			if _, located := m.located.Load(to); asksStatement && !located && !to.IsSealer() {
@@ -340,6 +350,13 @@ func (w *world) answer(from, to wire.Peer, request wire.Message) (wire.Message, 
 	case *wire.ArchiveReport:
 		w.edit(func(d *wire.Archives) { d.Find(from).ArchiveReport = *r })
 		return w.listed(), nil
+	case *wire.CharterRequest:
+		signed := &wire.SignedCharter{Epoch: r.Epoch, Text: codec.Append(nil, &wire.Charter{RegistryKey: w.Key.Bytes(), Retention: w.listed().Retention})}
+		if sha256.Sum256(signed.Text) == r.Have {
+			return new(wire.SignedCharter), nil
+		}
+		signed.Signatures = []wire.Signature{{Bytes: [64]byte(ed25519.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), signed.Message(w.Key)))}}
+		return signed, nil
 	case *wire.ArchivesRequest:
 		return w.listed(), nil
 	case *wire.CutsRequest:

@@ -143,6 +143,10 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (reply 
 	switch r := request.(type) {
 	case *wire.ArchiveReport:
 		return s.answerReport(p, from, r)
+	case *wire.CharterRequest:
+		if from.IsArchive() {
+			return s.archiving.SignCharter(p.State, r)
+		}
 	case *wire.EpochRequest:
 		if s.Aside == nil {
 			break

@@ -47,6 +47,8 @@ type Config struct {
 	Settings wire.Settings
 	Signer   ed25519.PrivateKey
 	Deeds    []bn254.G1Affine // the deed keys of the opening key's manifest
+	// OpeningKey is the hash of that manifest.
+	OpeningKey wire.Hash
 	// Seats, if set, is the process's own record of them, which may have heard more than Settings.
 	Seats *seating.Record
 	// Lost has those that are gone for good, and are not waited for; see consensus.Config.
@@ -165,6 +167,7 @@ func (s *Sealer) wireLeading(key *verify.RegistryKey, fs vfs.FS, dir string) {
 	s.failover = failover.New(&s.Settings, s.health, s.env.Log())
 	s.archiving = archiving.New(s.env, archiving.Config{
 		Self: s.Self, Settings: s.Settings, FS: fs, Dir: dir, Copies: s.health, Amend: s.Amend, Leader: s.Leader, Ask: s.Ask,
+		Signer: s.signer, OpeningKey: s.OpeningKey,
 		TableBytes: func(state *ledger.State) int64 { return s.chronicler.Tables().HeldBytes(state) },
 	})
 	s.proposer = proposer.New(s.env, proposer.Config{

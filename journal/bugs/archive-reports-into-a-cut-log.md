@@ -11,3 +11,5 @@ Test: `TestNoEpochIsCommittedToAFileThatWasCutShort`
 **Fix.** A log's or manifest's length is compared with what was written to it, before each write and after each epoch. A flush makes up for a log, as for one that was deleted.
 
 **Cost.** One `fstat` for each such write, and for each open file in each epoch. The time was not measured.
+
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that.

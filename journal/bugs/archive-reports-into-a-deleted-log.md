@@ -11,3 +11,5 @@ Test: `TestNoEpochIsReportedFromADeletedFile`
 **Fix.** After each epoch's sync, the volume checks that its logs, tables and manifest are still in place. A flush makes up for a log. Otherwise the volume counts as damaged, and the epoch goes to a new one.
 
 **Cost.** One listing of the volume's folder for each epoch. The time was not measured.
+
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that.

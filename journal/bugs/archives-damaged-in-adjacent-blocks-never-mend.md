@@ -12,3 +12,5 @@ Found by: a tester (a model)
 **Test.** `TestArchivesThatAreDamagedInNeighbouringBlocksMendEachOther`.
 
 **Cost.** Some hundreds of seeks for each bad block of a page that no archive gives whole. The time was not measured.
+
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that.

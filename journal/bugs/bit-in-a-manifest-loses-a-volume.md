@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model) who tried the archives
-Test: `TestASoleArchiveOutlivesAFlippedBitInAManifest`, `TestAVolumeWhoseManifestIsMendedIsNotExtended`
+Test: `TestASoleArchiveOutlivesAFlippedBitInAManifest`, `TestADamagedVolumeIsNotExtended`
 
 **How it showed.** An only archive was stopped, and a bit of its volume's `MANIFEST` was flipped. It reported the damage, and proved none of the volume's epochs again, though all their tables were sound.
 
@@ -14,3 +14,5 @@ The first version lost the volume for good in about one run of 50: the follower'
 That repair has since given way to [a manifest that is made from the tables](lost-table-costs-a-whole-volume.md), which covers any damage to it.
 
 **Cost.** None for a sound volume.
+
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that.

@@ -14,3 +14,5 @@ The follower takes again what is still in the window, and the filler copies the 
 **Test.** `TestDamageThatLooksLikeATornTailIsReportedAndKept`, `TestAVolumeThatHasForgottenAnEpochIsNotExtended`. `TestASoleArchiveMendsItsLogFromTheWindow` guards what worked before.
 
 **Cost.** A restart and each scrub read the volume's roots once more; not measured. A disk that goes back to an old copy now counts as damage, and its open volume is copied. No format changed.
+
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that.

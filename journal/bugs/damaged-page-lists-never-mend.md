@@ -13,3 +13,5 @@ The same held for an epoch's table of shards, and for a page in the first epoch 
 **Test.** `TestArchivesThatHaveLostDifferentStepsOfAPageListGiveEveryEpoch`, and `TestWheneverTheCopiesTogetherHaveAnEpochItIsServedInTheEnd`, which takes `-seeds`.
 
 **Cost.** Format 5: one more request among archives, which carries records as volumes store them. It is sent only after damage has failed the others. The time was not measured.
+
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that.

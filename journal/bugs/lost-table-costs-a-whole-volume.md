@@ -23,3 +23,5 @@ No file of Pebble's is changed. The volume then counts as damaged for good, so t
 **Cost.** None for a sound volume. A damaged one reads each table's footer when it is opened.
 A table without a sound footer is lost whole. So is one with a bad first or last block, if the manifest has forgotten it too.
 Pebble does not export the manifest's encoding, so about 20 lines write it, which the tests above check against each new Pebble.
+
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that.

@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: the authors (models), from a lead that came of reading the code
-Test: `TestAScrubDoesNotAcquitWhatARereadHasFoundBehindIt`
+Test: `TestAScrubDoesNotAcquitWhatAReadHasFoundBehindIt`
 
 **How it showed.** In a test, a reread found a bad block in a part that a running scrub had passed. The scrub then ended, and the volume counted as sound, so it could vouch for the removal of the last good copy.
 

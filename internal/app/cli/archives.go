@@ -26,7 +26,7 @@ func init() {
 func archivesCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "archives",
-		Short: "List the archives, with their keys, epochs, lag, gaps and bytes",
+		Short: "List the archives, with their keys, epochs, lag, gaps, bytes and backups",
 		Long:  "List the archives as they last reported, which is a few epochs ago. This needs no credential.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -67,6 +67,8 @@ func describeArchives(archives []client.Archive) string {
 			p.Trouble = "damaged"
 		case len(archive.Gaps) > 0:
 			p.Trouble = "gaps"
+		case archive.Backup.Trouble != "" && archive.Backup.Trouble != wire.BackupUnfinished.String():
+			p.Trouble = "backup_fails"
 		}
 		all = append(all, p)
 	}
@@ -112,6 +114,7 @@ func (a *app) describeArchive(archive client.Archive) string {
 	note(archive.DamagedVolumes > 0, strings.ToUpper(count(archive.DamagedVolumes, "damaged volume")))
 	note(archive.DiskFull, "DISK FULL")
 	note(archive.OverBudget, "THE DISK BUDGET CUTS THE RETENTION SHORT")
+	notes = append(notes, describeBackup(archive.Backup))
 	note(!archive.Up, "DOWN")
 	return strings.Join(notes, "; ")
 }

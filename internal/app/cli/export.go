@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/tools/backup"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -35,16 +37,16 @@ func addShareFlag(cmd *cobra.Command) *backup.Share {
 
 func exportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "export FOLDER",
-		Short: "Write one epoch's records to a folder, each shard with its proof",
+		Use:   "export (FOLDER | s3://NAME/PREFIX)",
+		Short: "Write one epoch's records to a folder or a bucket, each shard with its proof",
 		Long: "Write one epoch's records to FOLDER while writes continue, one file for each shard.\n" +
 			"With an operator's credential it pins the epoch, and may then outlast the proof window.\n" +
 			"Run it again to fetch only the parts that are missing or damaged. Without --epoch, it fails on\n" +
 			"a folder whose export is finished, or was left 15 minutes ago, since that would be no new backup.\n\n" +
 			"If witnesses are required, the root of an export that is resumed must have them. With every\n" +
-			"sealer down it pins nothing, and begins only if every shard is served.",
+			"sealer down it pins nothing, and begins only if every shard is served.\n\n" + bucketHelp,
 		Example: "  shardroot export backups/monday\n  shardroot export --epoch 4100 --share 2/8 backups/4100",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MatchAll(cobra.ExactArgs(1), checkPlaceArgument),
 	}
 	when, share := a.addWhenFlags(cmd, false), addShareFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -57,7 +59,7 @@ func exportCommand(a *app) *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		lock, err := backup.Lock(args[0])
+		lock, err := backup.Lock(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
@@ -142,14 +144,17 @@ func checkResumable(e *backup.Export) error {
 
 func verifyExportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "verify-export FOLDER | PART",
-		Short: "Check an export, or one part of it, offline",
+		Use:   "verify-export (FOLDER | PART | s3://NAME/PREFIX)",
+		Short: "Check an export, one part of it, or the archives' backup, without the registry",
 		Long: "Check that an export holds exactly the records under its signed root, or that one part holds\n" +
-			"exactly its shard's. This needs no network, and nothing of the config but the registry key.\n" +
-			"A damaged part exits with 5, and a missing one with 1.",
-		Args: cobra.ExactArgs(1),
+			"exactly its shard's. This needs no node, and nothing of the config but the registry key.\n" +
+			"A damaged part exits with 5, and a missing one with 1.\n\n" +
+			"Given the bucket or the folder to which archives back up, it replays their newest epoch in $TMPDIR, which\n" +
+			"needs room for all records, and checks that. It also reads the charter and the opening key.\n\n" + bucketHelp,
+		Args: cobra.MatchAll(cobra.ExactArgs(1), checkPlaceArgument),
 	}
 	share := addShareFlag(cmd)
+	how := a.addArchivedFlag(cmd)
 	rootText := cmd.Flags().String("root", "", "also require the root to be this one, in `hex`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		v, witnesses, err := a.offline()
@@ -166,17 +171,22 @@ func verifyExportCommand(a *app) *cobra.Command {
 			}
 			return err
 		}
-		if info, err := os.Stat(args[0]); err != nil {
-			return err
-		} else if !info.IsDir() && share.Count > 1 {
-			return usageErrorf("--share divides a folder, and %s is one part", args[0])
-		} else if !info.IsDir() {
-			return a.verifyPart(v, args[0], expect)
+		if !bucket.IsURL(args[0]) {
+			if info, err := os.Stat(args[0]); err != nil {
+				return err
+			} else if !info.IsDir() && (share.Count > 1 || how.Epoch != nil) {
+				return usageErrorf("--share and --epoch are for a folder, and %s is one part", args[0])
+			} else if !info.IsDir() {
+				return a.verifyPart(v, args[0], expect)
+			}
 		}
-		e, err := backup.Open(v, args[0])
+		var faults []error
+		how.Warn = func(fault error) { faults = append(faults, fault) }
+		e, err := a.openBackup(cmd.Context(), v, args[0], *how)
 		if err != nil {
 			return clientError(err)
 		}
+		defer e.Close()
 		if err := expect(e.Signed); err != nil {
 			return err
 		}
@@ -186,9 +196,54 @@ func verifyExportCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if e.IsArchived() {
+			return a.showArchived(cmd.Context(), e, report, faults)
+		}
 		return a.showExport(e, *share, report)
 	}
 	return cmd
+}
+
+func (a *app) addArchivedFlag(cmd *cobra.Command) *backup.Archived {
+	how := &backup.Archived{Warn: func(fault error) { a.warn("%v", fault) }}
+	cmd.Flags().Func("epoch", "take this `epoch` of the archives' backup (default the newest that is whole)", func(text string) error {
+		epoch, err := strconv.ParseUint(text, 10, 64)
+		if how.Epoch = &epoch; err != nil {
+			return errors.New("an epoch is a whole number")
+		}
+		return nil
+	})
+	return how
+}
+
+func (a *app) openBackup(ctx context.Context, v *verify.Verifier, place string, how backup.Archived) (*backup.Export, error) {
+	progress := a.progress("Epochs replayed")
+	defer progress.clear()
+	how.Replayed = progress.set
+	return backup.OpenAny(ctx, v, place, how)
+}
+
+// showArchived ends a drill. That fails for any fault, even one that other objects have made up for.
+func (a *app) showArchived(ctx context.Context, e *backup.Export, report backup.Report, faults []error) error {
+	progress := a.progress("Files of the opening key read")
+	lacking, err := e.CheckKey(ctx, progress.set)
+	if progress.clear(); err != nil {
+		return err
+	} else if lacking > 0 {
+		faults = append(faults, fmt.Errorf("%s of the opening key are missing or damaged", count(lacking, "file")))
+	}
+	verdict, at := "ok", basisOf(e.Signed.Root, e.Signed)
+	if len(faults) > 0 {
+		verdict = "INCOMPLETE"
+	}
+	return cmp.Or(a.print(struct {
+		OK      bool  `json:"ok"`
+		Shards  int   `json:"shards"`
+		Records int   `json:"records"`
+		Bytes   int64 `json:"bytes"`
+		basis
+	}{len(faults) == 0, len(e.Shards), report.Records, report.Bytes, at}, "%s: the archives' objects give %s in %s (%s), proven %v",
+		verdict, count(report.Records, "record"), count(len(e.Shards), "shard"), humanize.Bytes(uint64(report.Bytes)), at), errors.Join(faults...))
 }
 
 func (a *app) verifyPart(v *verify.Verifier, path string, expect func(*verify.SignedRoot) error) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
 )
 
@@ -26,6 +27,7 @@ func inviteCommand(a *app) *cobra.Command {
 		adds       bool
 		archive    bool
 		start, end string
+		bucketURL  string
 	)
 	cmd := withOperator(&cobra.Command{
 		Use:   "invite HOST",
@@ -50,9 +52,13 @@ func inviteCommand(a *app) *cobra.Command {
 			var keys wire.KeyRange
 			if archive {
 				seat = wire.NewArchive
-				keys, err = a.archiveKeys(cmd, start, end)
+				if keys, err = a.archiveKeys(cmd, start, end); err == nil && cmd.Flags().Changed("bucket") {
+					if _, _, err := bucket.ParseURL(bucketURL); err != nil {
+						return withCode(exitUsage, err)
+					}
+				}
 			} else {
-				err = refuseFlags(cmd, "without --archive", "start", "end")
+				err = refuseFlags(cmd, "without --archive", "start", "end", "bucket")
 			}
 			if err != nil {
 				return err
@@ -79,6 +85,7 @@ func inviteCommand(a *app) *cobra.Command {
 			if err != nil {
 				return operatorError(err)
 			}
+			invitation.Bucket = bucketURL
 			return a.print(map[string]any{"invitation": invitation.String(), "url": place.URL, "expires": expires}, "%v", invitation)
 		},
 	})
@@ -87,6 +94,7 @@ func inviteCommand(a *app) *cobra.Command {
 	flags.BoolVar(&archive, "archive", false, "become an archive, which keeps past epochs provable, in place of a node")
 	flags.StringVar(&start, "start", "", "with --archive, keep the keys from this `key` on (default all)")
 	flags.StringVar(&end, "end", "", "with --archive, keep the keys before this `key`")
+	flags.StringVar(&bucketURL, "bucket", "", "with --archive, back up to this `s3://NAME/PREFIX`, for which join takes a credential (default a folder)")
 	flags.StringVar(&machine.Domain, "domain", "", "its failure `domain` (default that of the processes on HOST, or HOST)")
 	flags.StringVar(&machine.Site, "site", "", "its `site` (default that of its domain, or the registry's only one)")
 	flags.BoolVar(&adds, "sealer", false, "become one more sealer, in place of a node; add two, one after the other")
@@ -111,16 +119,25 @@ func joinCommand(a *app) *cobra.Command {
 			"last copy of an old root or a part of the opening key. --lost gives those up, and needs only a\n" +
 			"majority of the sealers.\n\n" +
 			"Each sealer that stays must promise to follow the old one no further. Name any that is off with\n" +
-			"--without. It finds out when it starts, but not if it was only paused or cut off.",
+			"--without. It finds out when it starts, but not if it was only paused or cut off.\n\n" + bucketHelp,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			invitation, err := operator.ParseInvitation(args[1])
 			if err != nil {
 				return withCode(exitUsage, err)
 			}
+			place, err := bucketToJoinWith(cmd.Context(), invitation, args[0])
+			if err != nil {
+				return err
+			}
 			p, err := operator.Join(cmd.Context(), invitation, args[0], lost, without...)
 			if err != nil {
 				return operatorError(err)
+			}
+			if place != nil {
+				if err := p.SetBucket(place); err != nil {
+					return err
+				}
 			}
 			served, hint := lockfile.Holder(args[0]) != 0, ""
 			if served {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 )
 
 // This file refuses the name of a remote place where a path is meant. To the system
@@ -32,11 +34,24 @@ func checkLocal(path string, isFolder bool) error {
 	return nil
 }
 
+// checkPlace is checkLocal for a folder that may be a bucket instead.
+func checkPlace(name string) error {
+	if bucket.IsURL(name) {
+		_, _, err := bucket.ParseURL(name)
+		return err
+	}
+	return checkLocal(name, true)
+}
+
+func checkPlaceArgument(_ *cobra.Command, args []string) error { return checkPlace(args[0]) }
+
 // checkPathFlag goes by the name that a flag's help gives its value.
 func checkPathFlag(f *pflag.Flag) func(value string) error {
 	name, _ := pflag.UnquoteUsage(f)
 	return func(value string) error {
-		if name != "file" && name != "folder" {
+		if name == "place" {
+			return checkPlace(value)
+		} else if name != "file" && name != "folder" {
 			return nil
 		}
 		return checkLocal(value, name == "folder")

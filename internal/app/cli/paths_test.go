@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 )
 
 func TestARemoteNameIsNoPath(t *testing.T) {
@@ -13,6 +15,9 @@ func TestARemoteNameIsNoPath(t *testing.T) {
 			"export _", "verify-export _", "restore _ --from old.json", "import _", "record _", "get k --save _", "watch --state _",
 			"init --dir _ a b c", "dev --dir _", "issue publisher p --out _", "status --config _",
 		} {
+			if takesBuckets := strings.Contains(command, "export") || strings.HasPrefix(command, "restore"); takesBuckets && bucket.IsURL(name) {
+				continue
+			}
 			var out strings.Builder
 			args := strings.Fields(strings.Replace(command, "_", name, 1))
 			if code := Main(args, strings.NewReader(""), &out, &out); code != exitUsage || !strings.Contains(out.String(), "names a remote place") {

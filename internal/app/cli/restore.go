@@ -18,8 +18,8 @@ func init() { register(groupOperate, restoreCommand) }
 
 func restoreCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FOLDER --from OLD_CONFIG",
-		Short: "Load an export into a new registry",
+		Use:   "restore (FOLDER | s3://NAME/PREFIX) --from OLD_CONFIG",
+		Short: "Load an export, or the archives' backup, into a new registry",
 		Long: "Load the export in FOLDER into the new, empty registry that --config names, and prove that it\n" +
 			"then holds those records and no others. The new registry has its own id, keys and root log,\n" +
 			"so no published epoch gets a second root. Running it again is safe, and writes only what is missing.\n" +
@@ -27,46 +27,46 @@ func restoreCommand(a *app) *cobra.Command {
 			"OLD_CONFIG lists keep it, which takes an operator's credential of the new registry.\n" +
 			"The new registry needs the witnesses of its own config, and those of the flags too if they\n" +
 			"include --witness-relay.\n\n" +
-			"To bring back one lost shard of a running registry, see docs/backups.md instead.",
+			"Given the bucket or the folder to which archives back up, it first replays their newest epoch in $TMPDIR.\n" +
+			"To bring back one lost shard of a running registry, see docs/backups.md instead.\n\n" + bucketHelp,
 		Example: "  shardroot --config new/client.json restore backups/monday --from old/reader.json",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MatchAll(cobra.ExactArgs(1), checkPlaceArgument),
 	}
 	from := cmd.Flags().String("from", "", "a config `file` of the exported registry, whose key checks the export")
-	fill := cmd.Flags().String("fill-from", "", "take the shards that FOLDER lacks from the earlier export in this `folder`")
+	fill := cmd.Flags().String("fill-from", "", "take the shards that FOLDER lacks from the earlier export in this `place`")
+	how := a.addArchivedFlag(cmd)
 	complete := cmd.Flags().Bool("no-other-history", false, "restore what looks like a version as a plain record, unless OLD_CONFIG lists its prefix")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *from == "" {
 			return usageErrorf("--from must name a config of the registry that was exported, such as its reader.json")
 		}
-		return clientError(a.restore(cmd, args[0], *from, *fill, *complete))
+		return clientError(a.restore(cmd, args[0], *from, *fill, *how, *complete))
 	}
 	return withOperator(cmd)
 }
 
-func (a *app) planRestore(dir string, config client.Config, fillDir string) (e *backup.Export, spans []backup.Source, err error) {
+// planRestore also returns what it has opened before an error. The caller closes both.
+func (a *app) planRestore(ctx context.Context, dir string, config client.Config, fillDir string, how backup.Archived) (e, older *backup.Export, spans []backup.Source, err error) {
 	config.Witnesses = a.witnessesOver(config.Witnesses)
 	v, err := offlineVerifier(config)
+	if err == nil {
+		e, err = a.openBackup(ctx, v, dir, how)
+	}
+	if how.Epoch = nil; err == nil && fillDir != "" {
+		older, err = a.openBackup(ctx, v, fillDir, how)
+	}
 	if err != nil {
-		return nil, nil, err
-	}
-	if e, err = backup.Open(v, dir); err != nil {
-		return nil, nil, err
-	}
-	var older *backup.Export
-	if fillDir != "" {
-		if older, err = backup.Open(v, fillDir); err != nil {
-			return nil, nil, err
-		}
+		return e, older, nil, err
 	}
 	for _, checked := range []*backup.Export{e, cmp.Or(older, e)} {
 		if err := config.Witnesses.Check(v.Key(), checked.Signed); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", checked.Dir, err)
+			return e, older, nil, fmt.Errorf("%s: %w", checked.Dir, err)
 		}
 	}
 	if spans, err = backup.Plan(e, older); err != nil {
-		return nil, nil, err
+		return e, older, nil, err
 	}
-	return e, spans, backup.MendSeams(e, spans, config.History)
+	return e, older, spans, backup.MendSeams(e, spans, config.History)
 }
 
 // planHistory returns what keeps the history of the exported registry's prefixes, or nil if it had none.
@@ -99,12 +99,13 @@ func (a *app) planHistory(cmd *cobra.Command, c *client.Client, old client.Confi
 	}, nil
 }
 
-func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string, complete bool) error {
+func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string, how backup.Archived, complete bool) error {
 	old, err := client.LoadConfig(oldConfig)
 	if err != nil {
 		return err
 	}
-	e, spans, err := a.planRestore(dir, old, fillDir)
+	e, older, spans, err := a.planRestore(cmd.Context(), dir, old, fillDir, how)
+	defer func() { _, _ = e.Close(), older.Close() }() // They only leave scratch files.
 	if err != nil {
 		return err
 	}

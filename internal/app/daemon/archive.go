@@ -19,6 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/internal/tools/backup"
@@ -26,8 +27,23 @@ import (
 
 // This file runs an archive, and what nodes and sealers do for archives beside their loops.
 
-// volumesDir is where an archive's data folder has its volumes.
-const volumesDir = "volumes"
+// These are where an archive's data folder has its volumes' indexes, and their objects.
+const volumesDir, objectsDir = "volumes", "objects"
+
+// openBucket returns nil for an archive without one. The credential is read for each request, so that it can be renewed.
+func (p *process) openBucket() (bucket.Store, error) {
+	first, err := p.Bucket()
+	if first == nil {
+		return nil, err
+	}
+	p.Log.Info("backing up to a bucket", "bucket", first.URL)
+	return bucket.NewS3(*first, func() bucket.Place {
+		if now, _ := p.Bucket(); now != nil && now.URL == first.URL && now.Endpoint == first.Endpoint {
+			return *now
+		}
+		return *first
+	})
+}
 
 func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handler, error) {
 	data := p.Path(registry.DataDir)
@@ -35,9 +51,14 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 	if err != nil {
 		return nil, nil, err
 	}
+	store, err := p.openBucket()
+	if err != nil {
+		return nil, nil, err
+	}
 	disk := newTimedDisk(vfs.Default, data)
 	a, err := archivist.Open(archivist.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, FS: disk, Dir: filepath.Join(data, volumesDir),
+		ObjectsDir: filepath.Join(data, objectsDir), Bucket: store,
 		MemoryBytes: p.liveBytes(), Cores: p.Cores, Files: openfiles.Node().StoreFiles, Log: p.Log,
 		Call: p.env.Call, Learn: p.env.Learn, Sealers: p.gate.seats.Seats, Fail: p.env.Fail, Fits: p.archiveFits,
 		Lost: p.Lost, Uptime: p.env.Uptime,
@@ -83,7 +104,7 @@ func (m archiveMachine) Answer(from wire.Peer, request wire.Message) (wire.Messa
 // lastResort returns where a node turns for a shard that no holder gives: an export that it was given, and the archives.
 func (p *process) lastResort(spares *backup.Spares) func(*wire.ShardState, func(repair.Call) error) bool {
 	archives := &rescue.Archives{
-		Self: p.Self.ID, Learn: p.env.Learn, Call: p.env.Call, Now: time.Now, Log: p.Log,
+		Learn: p.env.Learn, Call: p.env.Call, Now: time.Now, Log: p.Log,
 		List: func() (*wire.Archives, error) {
 			if service := p.gate.reads.Load(); service != nil {
 				return service.Archives()
@@ -116,13 +137,15 @@ func archiveMetrics(a *archivist.Archive) []api.Metric {
 		{Name: "archive_pulled_bytes_total", Help: "Keys and values pulled.", Counter: true, Value: float64(s.PulledBytes)},
 		{Name: "archive_bad_replies_total", Help: "Replies of peers that did not fit the root.", Counter: true, Value: float64(s.BadReplies)},
 		{Name: "archive_scrubbed_bytes_total", Help: "Bytes checked by the background scrub.", Counter: true, Value: float64(s.ScrubbedBytes)},
+		{Name: "archive_backup_age_seconds", Help: "For how long writes may have been sealed that its objects lack.", Value: s.Backup.Age.Seconds()},
+		{Name: "archive_lost_objects_total", Help: "Objects that it has found damaged or missing.", Counter: true, Value: float64(s.LostObjects)},
 	}
 }
 
 // archivesMetrics returns a sealer's view of all the archives. state is nil while it has none.
 func archivesMetrics(state *ledger.State) []api.Metric {
-	var lag time.Duration
-	var count, down, gaps, damaged, full, thin, bare, held float64
+	var lag, backupAge time.Duration
+	var count, down, gaps, damaged, full, thin, bare, held, failing float64
 	if state != nil {
 		d := state.Directory()
 		described := api.DescribeArchives(d)
@@ -130,11 +153,12 @@ func archivesMetrics(state *ledger.State) []api.Metric {
 			lag = max(lag, time.Duration(a.LagEpochs)*d.EpochInterval)
 			count, down, gaps = count+1, down+oneIf(!a.Up), gaps+float64(len(a.Gaps))
 			damaged, full = damaged+float64(a.DamagedVolumes), full+oneIf(a.DiskFull || a.OverBudget)
+			failing += oneIf(a.Backup.Trouble != "")
 		}
 		for _, r := range described.ThinRanges {
 			thin, bare = thin+oneIf(r.Copies == 1), bare+oneIf(r.Copies == 0)
 		}
-		held = float64(state.HeldEpochs)
+		held, backupAge = float64(state.HeldEpochs), d.OldestBackup()
 	}
 	all := []api.Metric{
 		{Name: "archives", Help: "Archives that have joined.", Value: count},
@@ -146,6 +170,8 @@ func archivesMetrics(state *ledger.State) []api.Metric {
 		{Name: "archives_short_of_room", Help: "Archives whose disk is full, or whose budget cuts the retention short.", Value: full},
 		{Name: "archives_ranges_with_one_copy", Help: "Key ranges that archives follow in one failure domain only.", Value: thin},
 		{Name: "archives_ranges_without_copy", Help: "Key ranges that no archive follows, if there are archives.", Value: bare},
+		{Name: "archives_backup_age_seconds", Help: "The age of the newest backup, for the keys where that is greatest.", Value: backupAge.Seconds()},
+		{Name: "archives_backups_failing", Help: "Archives that cannot store their objects, or have yet to store some.", Value: failing},
 	}
 	for i := 0; i < len(all) && state == nil; i++ {
 		all[i].Value = math.NaN()

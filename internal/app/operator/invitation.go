@@ -26,13 +26,19 @@ type Invitation struct {
 	Epoch   uint64
 	Host    string          // the name by which the machine will be reached
 	Sealers []wire.PeerInfo // only Addr and Key
+	// Bucket, unless empty, is the URL to which an archive is to back up. The sealers are not told of it.
+	Bucket string
 }
 
 // Walk implements codec.Walker.
 func (i *Invitation) Walk(c *codec.C) {
 	i.walkFirst(c)
 	codec.Uint(c, &i.Epoch)
-	c.String(&i.Host)
+	if c.String(&i.Host); i.Bucket != "" || c.Decoding() && c.Left() > 0 {
+		if c.String(&i.Bucket); i.Bucket == "" {
+			c.Fail("an empty bucket")
+		}
+	}
 }
 
 // walkFirst walks all that an invitation had before format 6. A join that was begun with one may be finished after the upgrade.

@@ -25,7 +25,6 @@ const maxEpochsTried = 4
 
 // Archives is a node's way to them. It is safe for concurrent use.
 type Archives struct {
-	Self wire.Peer
 	// List returns the sealers' list of archives, and Learn is told where those are.
 	List  func() (*wire.Archives, error)
 	Learn func([]wire.PeerInfo)
@@ -46,7 +45,7 @@ type backoff struct {
 
 // Repair calls run with a stand-in for a peer, for each archive that may have the cut. It reports whether run succeeded.
 func (a *Archives) Repair(state *wire.ShardState, run func(repair.Call) error) bool {
-	if slices.Contains(state.Caches, a.Self) || !a.isDue(state) {
+	if !a.isDue(state) {
 		return false
 	}
 	d, err := a.List()

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math/bits"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,7 +30,7 @@ const checksumOffset = 0xa282ead8
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checksum is that of the blocks of Pebble's tables, and of the chunks of its logs.
+// checksum is that of the blocks of Pebble's tables.
 func checksum(data []byte) uint32 {
 	return bits.RotateLeft32(crc32.Checksum(data, castagnoli), -15) + checksumOffset
 }
@@ -63,19 +62,18 @@ func (t table) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (d disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.toWrite(path, func() (vfs.File, error) { return d.FS.Create(path, category) })
+	return d.toWrite(func() (vfs.File, error) { return d.FS.Create(path, category) })
 }
 
 func (d disk) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	d.volume.disownFile(old)
-	f, err := d.toWrite(path, func() (vfs.File, error) { return d.FS.ReuseForWrite(old, path, category) })
+	f, err := d.toWrite(func() (vfs.File, error) { return d.FS.ReuseForWrite(old, path, category) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.Create(path, category)
 	}
 	return f, err
 }
 
-func (d disk) toWrite(path string, open func() (vfs.File, error)) (f vfs.File, err error) {
+func (d disk) toWrite(open func() (vfs.File, error)) (f vfs.File, err error) {
 	d.volume.withRoom(func() error {
 		f, err = open()
 		return err
@@ -83,30 +81,20 @@ func (d disk) toWrite(path string, open func() (vfs.File, error)) (f vfs.File, e
 	if err != nil {
 		return nil, err
 	}
-	patient := &patientFile{File: f, volume: d.volume, path: path}
-	d.volume.ownFile(path, patient)
-	return patient, nil
+	return patientFile{f, d.volume}, nil
 }
 
 // A patientFile waits for room. Pebble would end the process, and so the reads, if its log or manifest found none.
 type patientFile struct {
 	vfs.File
 	volume *Volume
-	path   string
-	// cut says that the file has once been shorter than writtenBytes.
-	writtenBytes atomic.Int64
-	cut          atomic.Bool
 }
 
-func (f *patientFile) Write(p []byte) (written int, err error) {
-	if !strings.HasSuffix(f.path, tableSuffix) {
-		f.wasCut() // After the write it would have its length again, and a hole.
-	}
+func (f patientFile) Write(p []byte) (written int, err error) {
 	f.volume.withRoom(func() error {
 		var n int
 		n, err = f.File.Write(p[written:])
 		written += n
-		f.writtenBytes.Add(int64(n))
 		return err
 	})
 	return written, err

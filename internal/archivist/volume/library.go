@@ -1,8 +1,9 @@
 // Package volume stores an archive's epochs.
 //
-// A Volume is one Pebble database, with a run of epochs that has no gap. It starts with a copy of
-// every live record, so it needs no other volume, and expiry deletes it whole. An epoch is in a
-// volume once Commit has returned, and what an unfinished one has written is never read.
+// A Volume has a run of epochs without a gap. It starts with a copy of every live record, so it needs no
+// other volume, and expiry deletes it whole. It has each epoch twice: as immutable objects, and in a Pebble
+// database that is their index, and serves all reads. Either can be made again from the other.
+// An epoch is in a volume once Commit has returned, and what an unfinished one has written is never read.
 //
 // An epoch may lack the records of some shards. Rows in their ranges are then unchecked, and are not
 // served until a later epoch has checked every page of the shard.
@@ -10,6 +11,7 @@ package volume
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,10 +20,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -45,6 +49,7 @@ var ErrFull = errors.New("the disk is full")
 type Config struct {
 	FS          vfs.FS
 	Dir         string
+	Shelf       *objects.Shelf
 	Params      scheme.Params
 	MemoryBytes int64 // for caches and unflushed writes
 	Files       int   // the most to hold open
@@ -57,7 +62,10 @@ type Config struct {
 type Library struct {
 	cfg   Config
 	cache *pebble.Cache
-	uses  atomic.Int64 // orders the uses of volumes
+	// ctx ends the reads of objects, at Stop.
+	ctx  context.Context
+	stop func()
+	uses atomic.Int64 // orders the uses of volumes
 	// awaitingRoom counts the writes that have found the disk full.
 	awaitingRoom atomic.Int64
 	// refusesFiles is the result of the last probe.
@@ -66,7 +74,7 @@ type Library struct {
 
 	mu      sync.Mutex
 	volumes []*Volume // by ascending first epoch; replaced and never changed
-	made    int       // the highest number in a volume's name
+	made    uint64    // the highest number in a volume's name
 }
 
 // Open finds the volumes in a folder. Of those that were closed it reads only the summaries.
@@ -79,6 +87,7 @@ func Open(cfg Config) (*Library, error) {
 		return nil, err
 	}
 	s := &Library{cfg: cfg, cache: pebble.NewCache(cfg.MemoryBytes / 2)}
+	s.ctx, s.stop = context.WithCancel(context.Background())
 	for _, name := range names {
 		if err := s.load(name); err != nil {
 			return nil, errors.Join(fmt.Errorf("volume %s: %w", name, err), s.Close())
@@ -87,31 +96,49 @@ func Open(cfg Config) (*Library, error) {
 	return s, nil
 }
 
-func nameOf(first uint64, number int) string { return fmt.Sprintf("%012d-%d", first, number) }
+func (s *Library) newVolume(first, number uint64) *Volume {
+	name := objects.RunName(first, number)
+	v := &Volume{library: s, dir: s.cfg.FS.PathJoin(s.cfg.Dir, name), first: first, run: s.cfg.Shelf.Run(name), native: true, changed: make(chan struct{}, 1)}
+	v.summary.Store(&summary{End: first})
+	return v
+}
 
 func (s *Library) load(name string) error {
 	path := s.cfg.FS.PathJoin(s.cfg.Dir, name)
 	if strings.HasSuffix(name, deletedSuffix) {
 		return s.cfg.FS.RemoveAll(path)
 	}
-	var number int
-	v := &Volume{library: s, dir: path}
-	if _, err := fmt.Sscanf(name, "%d-%d", &v.first, &number); err != nil || nameOf(v.first, number) != name {
+	first, number, ok := objects.ParseRunName(name)
+	if !ok {
 		return nil // It is somebody else's, such as lost+found.
 	}
+	v := s.newVolume(first, number)
 	s.made = max(s.made, number)
 	files, err := s.cfg.FS.List(path)
 	if err == nil && (len(files) == 0 || slices.Contains(files, unfinishedFile)) {
 		return s.erase(path)
 	}
-	v.summary.Store(&summary{End: v.first})
+	v.native = slices.Contains(files, nativeFile)
 	v.unread.Store(slices.Contains(files, unreadFile))
 	v.wrong.Store(slices.Contains(files, wrongFile))
 	if err := v.load(); errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("run the release that wrote it: %w", err)
 	}
+	if v.owedEnd.Load() == 0 || v.Damaged() {
+		_ = v.run.ListFolder() // It is tried again with the bucket.
+		v.Reconcile()
+	}
 	s.add(v)
 	return nil
+}
+
+// Adopt adds a volume for a run that has been listed, and has no index. It is damaged until its epochs have been copied.
+func (s *Library) Adopt(run *objects.Run) {
+	first, number, _ := objects.ParseRunName(run.Name())
+	v := s.newVolume(first, number)
+	v.run = run
+	v.Reconcile()
+	s.add(v)
 }
 
 func (s *Library) add(v *Volume) {
@@ -156,8 +183,8 @@ func (s *Library) Find(epoch uint64) *Volume {
 }
 
 // Expect is given the epochs that were reported before this start, and is called before a volume is extended.
-// Nothing on the disk tells a log that is damaged, cut short or gone from one that a power cut has torn, but a
-// torn one has all that was reported. So a volume that was left open, and is followed by missing epochs, is damaged.
+// If the objects are lost too, or out of reach, nothing on the disk tells a log that is damaged from one that a power
+// cut has torn, but a torn one has all that was reported. So a volume that was left open, and is followed by missing epochs, is damaged.
 func (s *Library) Expect(reported wire.EpochSet) {
 	for _, missing := range reported.Without(s.Epochs(func(*Volume) bool { return true })) {
 		var before *Volume
@@ -233,11 +260,13 @@ func (s *Library) Bytes() (bytes int64) {
 }
 
 // Room returns ErrFull while nothing may be written.
-func (s *Library) Room() error {
+func (s *Library) Room() error { return s.roomFor(1) }
+
+func (s *Library) roomFor(reserves uint64) error {
 	if s.awaitingRoom.Load() > 0 || s.refusesFiles.Load() && s.probe() { // A file system that cannot say, or that has a quota, is full when a write says so.
 		return ErrFull
 	}
-	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/reserveShare) {
+	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < reserves*min(reserveBytes, usage.TotalBytes/reserveShare) {
 		return ErrFull
 	}
 	return nil
@@ -277,13 +306,16 @@ func (s *Library) Create(first uint64) (*Writer, error) {
 		return nil, err
 	}
 	s.mu.Lock()
-	s.made++
-	v := &Volume{library: s, first: first, dir: s.cfg.FS.PathJoin(s.cfg.Dir, nameOf(first, s.made))}
+	// A bucket may have the runs of a disk that was lost, and the clock keeps their names from being used again.
+	s.made = max(s.made+1, uint64(max(0, time.Now().UnixMicro())))
+	v := s.newVolume(first, s.made)
 	s.mu.Unlock()
-	v.summary.Store(&summary{End: first})
 	err := durable.MakeDir(s.cfg.FS, v.dir)
 	if err == nil {
 		err = v.mark(unfinishedFile)
+	}
+	if err == nil {
+		err = v.mark(nativeFile)
 	}
 	if err == nil {
 		v.db, err = pebble.Open(v.dir, v.options(create))
@@ -294,10 +326,10 @@ func (s *Library) Create(first uint64) (*Writer, error) {
 	v.written.Store(true)
 	v.patient.Store(true)
 	s.add(v)
-	return &Writer{Volume: v}, nil
+	return &Writer{Volume: v, exporter: exporter{volume: v, next: first}}, nil
 }
 
-// Delete removes a volume for good, unless it is being written.
+// Delete removes a volume's index for good, unless it is being written. The caller sees to its objects.
 func (s *Library) Delete(v *Volume) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -348,11 +380,15 @@ func (s *Library) trim() {
 	}
 }
 
+// Stop ends the reads that wait for a bucket.
+func (s *Library) Stop() { s.stop() }
+
 // Close closes every volume. No other call may overlap or follow it.
 func (s *Library) Close() (err error) {
 	for _, v := range s.All() {
 		err = errors.Join(err, v.close())
 	}
+	s.stop()
 	s.cache.Unref()
 	return err
 }

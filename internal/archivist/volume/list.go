@@ -163,3 +163,15 @@ func (l *List) has(p wire.PageInfo, hi []byte) bool {
 	i, ok := l.indexOf(p.Slot)
 	return ok && l.Values.Get(p.Slot) == p.Digest && bytes.Equal(l.pages[i].lo, p.Lo) && bytes.Equal(l.Keys(i).Hi, hi)
 }
+
+// Ranges returns the keys of some ascending pages, with neighbours joined.
+func (l *List) Ranges(indexes []int) (ranges []wire.KeyRange) {
+	for n, i := range indexes {
+		if n > 0 && indexes[n-1] == i-1 {
+			ranges[len(ranges)-1].Hi = l.Keys(i).Hi
+		} else {
+			ranges = append(ranges, l.Keys(i))
+		}
+	}
+	return ranges
+}

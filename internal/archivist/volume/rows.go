@@ -23,6 +23,7 @@ import (
 const (
 	emptyKind    = 'e' // and a page's digest: its long stretches of deleted keys
 	rootKind     = 'h' // and an epoch: its signed root
+	lateKind     = 'k' // the last epoch to which a shard was added late
 	layoutKind   = 'l' // and an epoch: the shards' ranges, from then on
 	openingsKind = 'o' // and an epoch: their top openings, from then on
 	progressKind = 'p' // a summary
@@ -165,11 +166,6 @@ func (s *scan) settle() bool {
 }
 
 func (s *scan) key() []byte { return keyOf(s.prefix) }
-
-func (s *scan) offset() uint32 {
-	_, offset := splitRowKey(s.Key())
-	return offset
-}
 
 // row lends the current row. An error ends the scan, and comes from its Close.
 func (s *scan) row() row {

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -27,6 +27,7 @@ const (
 	unfinishedFile = "unfinished" // until its first epoch is whole
 	summaryFile    = "summary"    // while it is closed, so that a start need not open it, and knows what it should have
 	unreadFile     = "unread"     // from a failed read until a scrub passes
+	nativeFile     = "native"     // unless a release without objects began it
 	wrongFile      = "wrong"      // after it has lost something, or given something false, under good checksums
 )
 
@@ -62,30 +63,32 @@ type Volume struct {
 	library *Library
 	dir     string
 	first   uint64
+	run     *objects.Run
+	native  bool
+	backlog *exporter // Export's
 
 	summary                atomic.Pointer[summary]
 	unread, wrong, written atomic.Bool
+	purged                 atomic.Bool
+	changed                chan struct{}
 	usedAt                 atomic.Int64 // zero while it is closed
 	// owedEnd is the End in its summary file, or zero if it has none.
 	owedEnd atomic.Uint64
 	loadErr atomic.Pointer[error]
 	patient atomic.Bool // its writes wait for room
 
-	files ownFiles
-
 	verdict  sync.Mutex // held to change unread
 	failures atomic.Uint64
 
-	mu       sync.RWMutex // held for reading to use db, and for writing to open or close it
-	db       *pebble.DB
-	salvaged bool // db was opened by salvage
-	deleted  bool
+	mu      sync.RWMutex // held for reading to use db, and for writing to open or close it
+	db      *pebble.DB
+	deleted bool
 }
 
 // Epochs returns those that v has. There are none if it is new, or too damaged to say.
 func (v *Volume) Epochs() wire.Epochs { return wire.Epochs{First: v.first, End: v.summary.Load().End} }
 
-// Lost returns the later epochs that v once had, and of which its files may still hold something.
+// Lost returns the later epochs that v once had, and of which its objects may still hold something.
 func (v *Volume) Lost() wire.Epochs {
 	end := v.Epochs().End
 	return wire.Epochs{First: end, End: max(end, v.owedEnd.Load())}
@@ -101,10 +104,36 @@ func (v *Volume) Complete() wire.EpochSet {
 }
 
 // Bytes returns about how much room v takes.
-func (v *Volume) Bytes() int64 { return v.summary.Load().DiskBytes }
+func (v *Volume) Bytes() int64 { return v.summary.Load().DiskBytes + v.run.Extent().LocalBytes }
+
+// BudgetBytes is what v counts for against a disk budget. The objects that an upgrade has added,
+// or that wait for a bucket, are left out. Otherwise either would cost the oldest epochs.
+func (v *Volume) BudgetBytes() int64 {
+	if !v.native || v.library.cfg.Shelf.HasBucket() {
+		return v.summary.Load().DiskBytes
+	}
+	return v.Bytes()
+}
 
 // Damaged reports whether v has failed a check. It still gives what passes.
 func (v *Volume) Damaged() bool { return v.unread.Load() || v.wrong.Load() }
+
+// SetPurged says whether v has epochs that must go before its others do.
+func (v *Volume) SetPurged(purged bool) { v.purged.Store(purged) }
+
+// Doomed reports whether v is to be deleted once its epochs have been copied, for damage or for a purge.
+func (v *Volume) Doomed() bool { return v.Damaged() || v.purged.Load() }
+
+// Changed gets a value after v's objects have changed, or may need to. It is for one goroutine.
+func (v *Volume) Changed() <-chan struct{} { return v.changed }
+
+// Touch causes that.
+func (v *Volume) Touch() {
+	select {
+	case v.changed <- struct{}{}:
+	default:
+	}
+}
 
 // BeingWritten reports whether v has a Writer.
 func (v *Volume) BeingWritten() bool { return v.written.Load() }
@@ -146,6 +175,7 @@ func (v *Volume) note(flag *atomic.Bool, file string, why error) error {
 	if !flag.Swap(true) {
 		v.library.cfg.Log.Error("a volume is damaged, and stays until its epochs have been copied", "volume", v.dir, "err", why.Error())
 		_ = v.mark(file) // Otherwise it is found again.
+		v.Touch()
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, why)
 }
@@ -185,17 +215,14 @@ func (v *Volume) loadSummary() error {
 			return nil
 		}
 	}
-	if err := v.loadProgress(); !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	return v.loadProgress() // Its logs are salvaged now.
+	return v.loadProgress()
 }
 
 // loadProgress takes the summary from the database.
 func (v *Volume) loadProgress() error {
 	return v.use(func(db *pebble.DB) error {
-		found, err := v.findProgress(db)
-		if err != nil {
+		found := new(summary)
+		if err := get(db, []byte{progressKind}, found); err != nil {
 			return err
 		}
 		found.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
@@ -204,34 +231,13 @@ func (v *Volume) loadProgress() error {
 	})
 }
 
-// findProgress returns the summary that was stored with the last epoch. A salvaged volume may give an
-// older one, or none, and its last root then says how far it had come. Those further epochs may lack shards.
-func (v *Volume) findProgress(db *pebble.DB) (*summary, error) {
-	found := &summary{End: v.first}
-	err := get(db, []byte{progressKind}, found)
-	if !v.salvaged || MayPass(err) || errors.Is(err, codec.ErrVersion) {
-		return found, err
-	}
-	_ = iterate(db, v.upTo([]byte{rootKind}, v.first+maxEpochs), func(it *pebble.Iterator) error { // The roots may be lost too.
-		if !it.Last() {
-			return nil
-		}
-		if end := v.first + uint64(binary.BigEndian.Uint32(it.Key()[1:])) + 1; end > found.End {
-			found.Partial = wire.SetOf(append(found.Partial, wire.Epochs{First: found.End, End: end})...)
-			found.End, err = end, nil
-		}
-		return nil
-	})
-	return found, err
-}
-
 // setAside condemns a volume that has lost its last epochs, and notes up to which end it had them.
 func (v *Volume) setAside(end uint64) {
 	had := *v.summary.Load()
 	_ = v.Condemn(fmt.Errorf("it has lost epochs %d to %d, which had been reported", had.End, end-1))
 	had.End = end
 	// Without the file, a restart lets the volume go once the epochs that it still has are copied.
-	if err := errors.Join(v.writeSummary(&had), v.loadProgress()); err != nil {
+	if err := v.writeSummary(&had); err != nil {
 		v.library.cfg.Log.Warn("a damaged volume could not be put in order", "volume", v.dir, "err", err)
 	}
 }
@@ -259,7 +265,7 @@ func (v *Volume) checkEpochs() error {
 
 // use lends read the database, and takes any error for damage. Calls must not nest.
 func (v *Volume) use(read func(db *pebble.DB) error) error {
-	for v.mu.RLock(); !v.isOpen(); v.mu.RLock() {
+	for v.mu.RLock(); v.db == nil; v.mu.RLock() {
 		v.mu.RUnlock()
 		if err := v.openToRead(); err != nil {
 			return err
@@ -278,28 +284,15 @@ func (v *Volume) use(read func(db *pebble.DB) error) error {
 	return v.Condemn(err)
 }
 
-// isOpen reports whether db gives all that can be had. It is called with mu held.
-func (v *Volume) isOpen() bool {
-	return v.db != nil && (v.salvaged || !v.Damaged() || v.BeingWritten())
-}
-
 func (v *Volume) openToRead() (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.deleted {
 		return ErrDeleted
 	}
-	for !v.isOpen() {
-		_ = v.close() // It was only read.
-		if v.salvaged = v.Damaged(); v.salvaged {
-			v.db, err = v.salvage()
-		} else {
-			v.db, err = pebble.Open(v.dir, v.options(readOnly))
-		}
-		if err != nil {
-			if err = v.suspect(err); v.salvaged || !v.Damaged() {
-				return err
-			}
+	if v.db == nil {
+		if v.db, err = pebble.Open(v.dir, v.options(readOnly)); err != nil {
+			return v.suspect(err)
 		}
 	}
 	v.usedAt.Store(v.library.uses.Add(1))
@@ -317,10 +310,11 @@ func (v *Volume) close() (err error) {
 // Scrub has Pebble check about so many bytes of v, from one of its keys on. It returns the key to go on from, or
 // nil at the end. A whole pass without an error is the caller's reason to call Acquit.
 func (v *Volume) Scrub(from []byte, budgetBytes int) (next []byte, err error) {
-	if v.Unopened() != nil {
+	if err := v.loadErr.Load(); err != nil && *err != nil {
 		if err := v.load(); err != nil {
 			return nil, err
 		}
+		v.Reconcile()
 	}
 	err = v.iterate(&pebble.IterOptions{LowerBound: from}, func(it *pebble.Iterator) error {
 		for it.First(); it.Valid(); it.Next() {
@@ -351,6 +345,7 @@ func (v *Volume) Acquit(failures uint64) {
 	defer v.verdict.Unlock()
 	if v.Failures() == failures && v.unread.Swap(false) {
 		_ = v.remove(unreadFile) // Otherwise the next start's scrub clears it again.
+		v.Touch()
 	}
 }
 

@@ -14,11 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -49,7 +51,7 @@ func newOnePageOn(t *testing.T, files vfs.FS, dir string) *onePage {
 		}
 		return nil
 	}))
-	p.cfg = Config{FS: disk, Dir: dir, Params: params, MemoryBytes: 64 << 20, Files: 256, Log: slog.Default(), Fail: func(err error) { panic(err) }}
+	p.cfg = Config{FS: disk, Dir: dir, Shelf: objects.NewShelf(bucket.NewFolder(disk, dir+"/objects"), nil, params.ID, wire.Archive(1)), Params: params, MemoryBytes: 64 << 20, Files: 256, Log: slog.Default(), Fail: func(err error) { panic(err) }}
 	s, err := Open(p.cfg)
 	p.must(err)
 	p.Writer, err = s.Create(0)
@@ -210,7 +212,7 @@ func TestAVolumeThatHasForgottenAnEpochIsNotExtended(t *testing.T) {
 	p.must(p.library.Close())
 }
 
-func TestAScrubDoesNotAcquitWhatARereadHasFoundBehindIt(t *testing.T) {
+func TestAScrubDoesNotAcquitWhatAReadHasFoundBehindIt(t *testing.T) {
 	p := newOnePage(t)
 	p.commit(run(0, 9000, false), run(0, 9000, false))
 	p.must(p.Close())
@@ -234,16 +236,30 @@ func TestAScrubDoesNotAcquitWhatARereadHasFoundBehindIt(t *testing.T) {
 		}
 	}
 	scrub(func() {
-		if flip(); p.Reread(t.Context()) == nil {
-			t.Fatal("the reread finds nothing")
+		flip()
+		p.must(p.close()) // That empties the cache.
+		if _, err := p.Page(0, p.lists[0], 0); err == nil {
+			t.Fatal("the read finds nothing")
 		}
 	})
 	if !p.Damaged() {
 		t.Error("the damaged volume was acquitted")
 	}
 	flip()
-	p.must(p.Reread(t.Context()))
+	p.must(p.close())
 	if scrub(func() {}); p.Damaged() {
 		t.Error("the volume counts as damaged after its reads have recovered")
 	}
+}
+
+// To open a damaged index for writing would delete whatever Pebble has forgotten.
+func TestADamagedVolumeIsNotExtended(t *testing.T) {
+	p := newOnePage(t)
+	p.commit(run(0, 1, false), run(0, 1, false))
+	p.must(p.Close())
+	_ = p.Condemn(errors.New("a scrub has just missed an epoch"))
+	if _, _, err := p.Extend(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v, want damage", err)
+	}
+	p.must(p.library.Close())
 }

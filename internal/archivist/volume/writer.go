@@ -2,9 +2,11 @@ package volume
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -43,6 +45,12 @@ type Writer struct {
 	// What the last epoch has.
 	layout, tops []byte
 	lists        map[uint32]*List
+	exporter     exporter
+	late         lateState
+
+	// A Writer from Behind is at an epoch that the one ahead has stored.
+	ahead *Writer
+	epoch uint64
 }
 
 // Extend returns the one Writer of v, and the shards of its last epoch.
@@ -51,6 +59,7 @@ func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
 		return nil, nil, err
 	}
 	w, last := &Writer{Volume: v, lists: map[uint32]*List{}}, v.Epochs().End-1
+	w.exporter = exporter{volume: v, next: last + 1}
 	shards, err := v.Layout(last)
 	if err == nil {
 		err = v.Fill(last, shards)
@@ -63,6 +72,9 @@ func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
 	}
 	if err == nil {
 		err = v.checkEpochs() // To open it for writing deletes whatever Pebble has forgotten.
+	}
+	if err == nil {
+		err = w.recallLate()
 	}
 	if err == nil {
 		w.layout, w.tops = encodeShards(shards)
@@ -79,9 +91,9 @@ func (v *Volume) openToWrite() (err error) {
 	} else if v.written.Load() {
 		return errors.New("the volume has a writer")
 	} else if v.Damaged() {
-		return ErrDamaged // What has just passed the checks may have been salvaged, and Pebble would delete that.
+		return ErrDamaged // What has just passed the checks may be all that is left.
 	}
-	if err := errors.Join(v.close(), v.remove(summaryFile), v.ownFolder()); err != nil {
+	if err := errors.Join(v.close(), v.remove(summaryFile)); err != nil {
 		return err
 	}
 	if v.db, err = pebble.Open(v.dir, v.options(extend)); durable.IsFull(err) {
@@ -96,7 +108,12 @@ func (v *Volume) openToWrite() (err error) {
 }
 
 // Next returns the epoch that is being written.
-func (w *Writer) Next() uint64 { return w.Epochs().End }
+func (w *Writer) Next() uint64 {
+	if w.ahead != nil {
+		return w.epoch
+	}
+	return w.Epochs().End
+}
 
 // LastList returns a shard's list in the last epoch, or nil if that had no such shard or lacked it.
 func (w *Writer) LastList(shard uint32) *List { return w.lists[shard] }
@@ -233,8 +250,12 @@ func encodeShards(shards []wire.SealedShard) (layoutBytes, topsBytes []byte) {
 // in the last epoch, and every page that is Unlike the last list's has passed Check. It has
 // nil for each shard that the epoch is to lack.
 func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed map[uint32]*List) error {
-	if err := w.library.Room(); err != nil {
+	if err := cmp.Or(w.library.Room(), w.checkFolder()); err != nil {
 		return err
+	} else if err := cmp.Or(w.ahead, w).exportLate(); err != nil {
+		return err
+	} else if w.ahead != nil {
+		return w.commitLate(shards, changed)
 	}
 	epoch, next, lists := w.Next(), *w.summary.Load(), make(map[uint32]*List, len(shards))
 	layoutBytes, topsBytes := encodeShards(shards)
@@ -272,23 +293,51 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 		next.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
 		return err
 	})
-	if err == nil {
-		err = w.checkFiles()
-	}
 	if err == nil && epoch == w.first {
 		err = w.remove(unfinishedFile)
+	}
+	if err == nil {
+		// A crash before this leaves the epoch only in the index, and Export finds that.
+		w.exporter.lists = w.lists
+		err = w.export(&w.exporter, lists)
 	}
 	if err != nil {
 		return err
 	}
 	w.layout, w.tops, w.lists = layoutBytes, topsBytes, lists
 	w.summary.Store(&next)
+	w.Touch()
 	return nil
+}
+
+// checkFolder condemns an index that has been thrown away while in use. Pebble would end the process at its next new file.
+func (w *Writer) checkFolder() error {
+	if _, err := w.library.cfg.FS.Stat(w.dir); errors.Is(err, fs.ErrNotExist) {
+		return w.Condemn(err)
+	}
+	return nil
+}
+
+// export stores the objects of the epoch that has just been indexed, on the archive's own disk.
+func (w *Writer) export(x *exporter, lists map[uint32]*List) error {
+	b, next := w.run.Build(), *x
+	err := next.export(b, lists)
+	if err == nil {
+		err = b.Flush()
+	}
+	switch {
+	case err == nil:
+		*x = next
+	case durable.IsFailedSync(err):
+		w.library.cfg.Fail(err) // R13
+	}
+	return err
 }
 
 // Close ends the Writer. It deletes a volume that has no epoch. An error costs the next start only time.
 func (w *Writer) Close() error {
-	flushed := w.Next() > w.first && w.library.Room() == nil && !w.Damaged() && w.flush()
+	defer w.Touch()
+	flushed := w.Next() > w.first && w.library.Room() == nil && w.checkFolder() == nil && !w.Damaged() && w.flush()
 	w.patient.Store(false)
 	if w.Next() == w.first {
 		w.written.Store(false)
@@ -300,13 +349,13 @@ func (w *Writer) Close() error {
 	if err := w.close(); err != nil || !flushed {
 		return err
 	}
-	fs, closed := w.library.cfg.FS, *w.summary.Load()
-	names, err := fs.List(w.dir)
+	files, closed := w.library.cfg.FS, *w.summary.Load()
+	names, err := files.List(w.dir)
 	closed.DiskBytes = 0
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if strings.HasSuffix(name, logSuffix) { // The tables have all that these have.
-			err = errors.Join(err, fs.Remove(w.path(name)))
-		} else if info, failed := fs.Stat(w.path(name)); failed == nil {
+			err = errors.Join(err, files.Remove(w.path(name)))
+		} else if info, failed := files.Stat(w.path(name)); failed == nil {
 			closed.DiskBytes += info.Size()
 		}
 	}

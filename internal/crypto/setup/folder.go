@@ -183,6 +183,15 @@ func (f *Folder) readSlice(shard uint32) ([]byte, error) {
 	return file, nil
 }
 
+// File returns all of a slice's file, checked. It fetches one that is not held here, and does not keep it.
+func (f *Folder) File(shard uint32) ([]byte, error) {
+	file, err := f.readSlice(shard)
+	if err != nil && f.fetch != nil && int64(shard) < int64(len(f.manifest.SliceHashes)) {
+		return f.download(shard)
+	}
+	return file, err
+}
+
 // Link gives the folder at dir, on the same file system, a hard link to a shard's slice.
 // A slice's file is replaced and never changed, so the two folders stay independent.
 func (f *Folder) Link(shard uint32, dir string) error {

@@ -172,6 +172,48 @@ type ArchiveReport struct {
 	// StoredStatement is the epoch of the statement on its disk, or 1 if it has none.
 	// It is zero only for an archive of an earlier release, which serves without a lease.
 	StoredStatement uint64
+	Backup          Backup
+}
+
+// A Backup says how far an archive's objects can bring its keys back.
+type Backup struct {
+	// InBucket says that they go to one. Otherwise they stay in a folder.
+	InBucket bool
+	// End is the epoch after the newest that they have whole, or zero.
+	End uint64
+	// Age is for how long the registry may have sealed writes that they lack.
+	Age     time.Duration
+	Trouble BackupTrouble
+}
+
+// Walk implements codec.Walker.
+func (b *Backup) Walk(c *codec.C) {
+	c.Bool(&b.InBucket)
+	codec.Uint(c, &b.End)
+	codec.Int(c, &b.Age)
+	codec.Uint(c, &b.Trouble)
+}
+
+// A BackupTrouble is what keeps a backup from being whole and new. Anyone may see it, so the details are only in the archive's log.
+type BackupTrouble uint8
+
+// The troubles, of which a report has the last that applies.
+const (
+	// BackupUnfinished means that the opening key, the charter or some earlier epochs have yet to be stored.
+	BackupUnfinished BackupTrouble = iota + 1
+	BackupFails
+	BackupLacksRoom
+	BucketAlters
+	BucketRefuses
+	BucketSilent
+)
+
+func (t BackupTrouble) String() string {
+	names := [...]string{"", "unfinished", "fails", "no_room", "bucket_alters", "bucket_refuses", "bucket_silent"}
+	if int(t) >= len(names) {
+		t = BackupFails
+	}
+	return names[t]
 }
 
 // Walk implements codec.Walker.
@@ -188,6 +230,7 @@ func (r *ArchiveReport) Walk(c *codec.C) {
 	c.Bool(&r.Full)
 	if c.Bool(&r.OverBudget); release.Six.In(c) {
 		codec.Uint(c, &r.StoredStatement)
+		r.Backup.Walk(c)
 	}
 }
 
@@ -331,6 +374,32 @@ func (d *Archives) Up(a *ArchiveInfo) bool {
 
 // Lag returns how many sealed epochs a has yet to store.
 func (d *Archives) Lag(a *ArchiveInfo) uint64 { return d.Epoch + 1 - min(a.Next, d.Epoch+1) }
+
+// BackupAge returns the Age of a's backup. Once a is down, that grows by the epochs since its report.
+func (d *Archives) BackupAge(a *ArchiveInfo) time.Duration {
+	if d.Up(a) {
+		return a.Backup.Age
+	}
+	return a.Backup.Age + time.Duration(d.Epoch-a.Seen-a.SilentInterims)*d.EpochInterval
+}
+
+// OldestBackup returns the greatest age among the keys of each one's newest backup. Where
+// some archive of the keys has a bucket, a folder does not count. It leaves out keys without an archive.
+func (d *Archives) OldestBackup() (oldest time.Duration) {
+	for _, piece := range d.Pieces(KeyRange{}) {
+		var best *ArchiveInfo
+		for i := range d.All {
+			if a := &d.All[i]; a.Keys.Has(piece.Lo) && (best == nil || a.Backup.InBucket && !best.Backup.InBucket ||
+				a.Backup.InBucket == best.Backup.InBucket && d.BackupAge(a) < d.BackupAge(best)) {
+				best = a
+			}
+		}
+		if best != nil {
+			oldest = max(oldest, d.BackupAge(best))
+		}
+	}
+	return oldest
+}
 
 // Gaps returns the epochs in which a lacks something that it no longer asks the nodes for. Those from before it
 // joined count only if it has earlier ones, and no other archive can give them: it has then inherited a gap.

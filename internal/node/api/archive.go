@@ -38,9 +38,13 @@ func DescribeArchives(d *wire.Archives) httpwire.Archiving {
 	out := httpwire.Archiving{Archives: []httpwire.Archive{}, ThinRanges: []httpwire.ThinRange{}}
 	for i := range d.All {
 		a := &d.All[i]
+		backup := httpwire.Backup{InBucket: a.Backup.InBucket, AgeSeconds: d.BackupAge(a).Seconds(), Trouble: a.Backup.Trouble.String()}
+		if a.Backup.End > 0 {
+			backup.Epoch = new(a.Backup.End - 1)
+		}
 		out.Archives = append(out.Archives, httpwire.Archive{
 			Node: httpwire.NodeOf(a.PeerInfo), Lo: a.Keys.Lo, Hi: a.Keys.Hi, Up: d.Up(a), Epochs: runs(a.Complete()), LagEpochs: d.Lag(a),
-			Gaps: runs(d.Gaps(a)), Bytes: a.Bytes, DamagedVolumes: int(a.DamagedVolumes), DiskFull: a.Full, OverBudget: a.OverBudget,
+			Gaps: runs(d.Gaps(a)), Bytes: a.Bytes, DamagedVolumes: int(a.DamagedVolumes), DiskFull: a.Full, OverBudget: a.OverBudget, Backup: backup,
 		})
 	}
 	for _, piece := range d.Pieces(wire.KeyRange{}) {

@@ -1,6 +1,6 @@
 // Package archiving is a sealer's part in keeping archives whole (R18). It passes their reports to the log, and
 // measures what the epochs that are held for them cost this sealer. On the leader, its [Judge] alone decides whether
-// a hold ends early.
+// a hold ends early. It also signs the charter for their backups.
 package archiving
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -18,6 +19,9 @@ import (
 type Config struct {
 	Self     wire.Peer
 	Settings wire.Settings
+	Signer   signing.Signer
+	// OpeningKey is the hash of that key's manifest.
+	OpeningKey wire.Hash
 	// Dir is the sealer's folder in FS.
 	FS  vfs.FS
 	Dir string
@@ -32,7 +36,7 @@ type Config struct {
 	Ask func(wire.Peer, wire.Message) (wire.Message, error)
 }
 
-// An Office belongs to a sealer's loop, but for TakeReport.
+// An Office belongs to a sealer's loop, but for TakeReport and SignCharter.
 type Office struct {
 	Judge
 	env       machine.Env

@@ -127,6 +127,7 @@ func testUpgradeThroughKills(t *testing.T, commit string) {
 	const window = 20
 	s := startOldSite(t, commit, "--page-records=4", "--shard-numbers=128", fmt.Sprint("--window=", window))
 	s.join("--archive")
+	archive := s.machines[len(s.machines)-1]
 	// In format 4 the nodes then have their seats on the word of one sealer.
 	s.join("--replace=sealer-3", "--domain=rack-2")
 	s.machines[2].stop()
@@ -220,6 +221,21 @@ func testUpgradeThroughKills(t *testing.T, commit string) {
 	run := func(args ...string) Output { return Run(t, "", append(args, "--config", s.config)...) }
 	run("audit", "--full").want(t, 0, "")
 	run("upgrade", "finalize").want(t, 0, fmt.Sprint("the registry uses format ", release.Newest))
+
+	// The volumes of the released program have been given their objects, and need their indexes no more.
+	archiveData := filepath.Join(archive.dir, "archive-1", "data")
+	Eventually(t, func() error {
+		if out := run("verify-export", filepath.Join(archiveData, "objects"), "--epoch", archived); out.Code != 0 {
+			return fmt.Errorf("%+v", out)
+		}
+		return nil
+	})
+	archive.stop()
+	Check(t, os.RemoveAll(filepath.Join(archiveData, "volumes")))
+	archive.restart(Binary(t))
+	if got := answers(Binary(t)); !slices.Equal(got, want) {
+		t.Errorf("without the indexes: got %q, want %q", got, want)
+	}
 
 	// The released program can no longer operate the registry, or run its folders.
 	RunProgram(t, s.program, "", "members", "--config", s.config).want(t, exitRefused, "use the release of shardroot that its sealers run")

@@ -99,7 +99,7 @@ func (c *archived) open(a *archive, env machine.Env) (machine.Machine, error) {
 	opening := time.Now()
 	opened, err := archivist.Open(archivist.Config{
 		Self: a.ID, Settings: c.genesis.Settings, Keys: setup.NewFolder(vfs.NewMem(), "key", c.setup.Manifest, c.setup.Folder.Piece),
-		FS: a.disk, Dir: "volumes", VolumeBytes: 64 << 10, MemoryBytes: 16 << 20, Cores: 2, Files: 256, Log: env.Log(),
+		FS: a.disk, Dir: "volumes", ObjectsDir: "objects", VolumeBytes: 64 << 10, MemoryBytes: 16 << 20, Cores: 2, Files: 256, Log: env.Log(),
 		Call:    func(to wire.Peer, m wire.Message) (wire.Message, error) { return c.guests.Call(ctx, a.ID, to, m) },
 		Learn:   func([]wire.PeerInfo) {},
 		Hear:    func(*wire.Introduction) {},

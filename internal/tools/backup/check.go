@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -90,6 +92,9 @@ func (e *Export) Check(ctx context.Context, share Share, progress Progress) (Rep
 }
 
 func (e *Export) checkPart(shard verify.Shard) (found Part, err error) {
+	if e.replayed != nil {
+		return e.replayed.parts[shard.Number], nil
+	}
 	err = e.withPart(shard, func(p *part) error {
 		if found, err = p.check(e.verifier); err == nil && found.Signed.Root != e.Signed.Root {
 			err = damaged(fmt.Errorf("it is a part of epoch %d, not %d", found.Signed.Epoch, e.Signed.Epoch))
@@ -100,10 +105,48 @@ func (e *Export) checkPart(shard verify.Shard) (found Part, err error) {
 }
 
 func (e *Export) withPart(shard verify.Shard, use func(*part) error) error {
-	return withPart(partPath(e.Dir, shard.Number), func(p *part) error {
+	name := partName(shard.Number)
+	return e.files().withFile(name, asPart(e.files().path(name), func(p *part) error {
 		if !sameShard(p.shard, shard) {
 			return damaged(errors.New("it is not the part that the manifest lists under this name"))
 		}
 		return use(p)
-	})
+	}))
+}
+
+// records yields all of a shard's, each proven under the export's root.
+func (e *Export) records(shard verify.Shard) iter.Seq2[[]verify.Record, error] {
+	if e.replayed != nil {
+		return e.replayed.records(shard)
+	}
+	return func(yield func([]verify.Record, error) bool) {
+		if err := e.withPart(shard, func(p *part) error {
+			for records, err := range p.records(e.verifier, e.Signed.Root) {
+				if err != nil || !yield(records, nil) {
+					return err
+				}
+			}
+			return nil
+		}); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// lacks returns an error that wraps fs.ErrNotExist for each shard without a part.
+func (e *Export) lacks() (func(shard uint32) error, error) {
+	if e.replayed != nil {
+		return func(uint32) error { return nil }, nil
+	}
+	entries, err := e.files().List(context.Background(), "")
+	has := map[string]bool{}
+	for _, entry := range entries {
+		has[entry.Name] = true
+	}
+	return func(shard uint32) error {
+		if name := partName(shard); !has[name] {
+			return fmt.Errorf("%s: %w", e.files().path(name), fs.ErrNotExist)
+		}
+		return nil
+	}, err
 }

@@ -9,20 +9,25 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
 	"github.com/shardroot/shardroot/verify"
 )
 
 // Lock makes dir if it is missing, and locks it until the result is closed. It leaves
-// a folder alone that is not empty and holds no export.
-func Lock(dir string) (io.Closer, error) {
+// a folder alone that is not empty and holds no export. A bucket has no locks, and needs none: each part is put whole, and names its root.
+func Lock(ctx context.Context, dir string) (io.Closer, error) {
+	if bucket.IsURL(dir) {
+		return io.NopCloser(nil), checkPrefix(ctx, dir)
+	}
 	entries, err := durable.Entries(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -46,9 +51,26 @@ func Lock(dir string) (io.Closer, error) {
 	return lockfile.LockUsers(dir)
 }
 
+func checkPrefix(ctx context.Context, url string) error {
+	where, err := placeOf(url)
+	if err != nil {
+		return err
+	}
+	entries, err := where.List(ctx, "")
+	if slices.ContainsFunc(entries, func(e bucket.Entry) bool { return e.Name != ReaderFile }) &&
+		!slices.ContainsFunc(entries, func(e bucket.Entry) bool { return e.Name == manifestFile }) {
+		return fmt.Errorf("%s is not empty, and holds no export to go on with", url)
+	}
+	return err
+}
+
 // Begin starts an export of the epoch that when names, in a locked folder that holds
 // none. The reader's config that it keeps there gets only config's public fields.
 func Begin(ctx context.Context, c *client.Client, config client.Config, dir string, when ...client.ReadOption) (*Export, error) {
+	where, err := placeOf(dir)
+	if err != nil {
+		return nil, err
+	}
 	m, err := fetchManifest(ctx, c, when)
 	if err != nil {
 		return nil, err
@@ -58,10 +80,10 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 		History: config.History,
 	}.Bytes()
 	if err == nil {
-		err = durable.WriteFile(durable.UserFiles, filepath.Join(dir, ReaderFile), reader)
+		err = writeFile(ctx, where, ReaderFile, reader)
 	}
 	if err == nil {
-		err = durable.WriteFile(durable.UserFiles, filepath.Join(dir, manifestFile), codec.Append(nil, &m))
+		err = writeFile(ctx, where, manifestFile, codec.Append(nil, &m))
 	}
 	if err != nil {
 		return nil, err
@@ -85,6 +107,9 @@ func (e *Export) Resume(ctx context.Context, c *client.Client, required client.W
 // Idle returns for how long neither the manifest nor a part, whole or not, has been written.
 // A file server dates files by its own clock, so the present is the date of a new file.
 func (e *Export) Idle() (time.Duration, error) {
+	if inBucket, ok := e.place.(prefix); ok {
+		return inBucket.idle(context.Background())
+	}
 	last, err := e.lastWritten()
 	if err != nil {
 		return 0, err
@@ -135,20 +160,15 @@ func (e *Export) Fetch(ctx context.Context, c *client.Client, share Share, progr
 		return found, err
 	})
 	report.Fetches = int(fetched.Load())
-	return report, errors.Join(err, durable.SyncDir(durable.UserFiles, e.Dir))
+	return report, errors.Join(err, e.files().finish())
 }
 
-func (e *Export) fetchPart(ctx context.Context, c *client.Client, shard verify.Shard) (Part, error) {
-	path := partPath(e.Dir, shard.Number)
-	file, err := os.Create(path + durable.TempSuffix)
-	if err != nil {
-		return Part{}, err
-	}
-	found, err := e.writePart(ctx, c, shard, file)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return Part{}, errors.Join(err, os.Remove(file.Name()))
-	}
-	return found, os.Rename(file.Name(), path)
+func (e *Export) fetchPart(ctx context.Context, c *client.Client, shard verify.Shard) (found Part, _ error) {
+	err := e.files().create(ctx, partName(shard.Number), func(file *os.File) (err error) {
+		found, err = e.writePart(ctx, c, shard, file)
+		return err
+	})
+	return found, err
 }
 
 func (e *Export) writePart(ctx context.Context, c *client.Client, shard verify.Shard, file *os.File) (Part, error) {
@@ -167,5 +187,5 @@ func (e *Export) writePart(ctx context.Context, c *client.Client, shard verify.S
 		found.Records += len(segment.Records)
 		found.Bytes += lengthBytes + int64(len(segment.Proof))
 	}
-	return found, file.Sync()
+	return found, nil
 }

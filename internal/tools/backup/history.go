@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"github.com/shardroot/shardroot/client"
@@ -40,7 +39,10 @@ func (h History) vet(record []byte) error {
 // those in the trusted config of the exported registry. The new one counts epochs from 0, in a new era.
 func NextEra(e *Export, spans []Source, trusted kept.Prefixes) (next kept.Prefixes, _ error) {
 	// The export's own list is not trusted, but without a prefix its versions would become anybody's records.
-	own, _ := client.LoadConfig(filepath.Join(e.Dir, ReaderFile))
+	own := client.Config{History: e.ownHistory}
+	if data, err := readFile(e.files(), ReaderFile); err == nil {
+		own, _ = client.ParseConfig(data)
+	}
 	for _, p := range own.History {
 		if p.From <= e.Signed.Epoch && !slices.Contains(trusted, p) {
 			return nil, fmt.Errorf("%s has the history of %.80q, which the exported registry's config does not list: name a newer one",

@@ -1,5 +1,5 @@
-// Package backup writes one epoch's state to a folder, checks it offline, and
-// brings it back: a shard into its own registry, or everything into a new one.
+// Package backup writes one epoch's state to a folder or a bucket, checks it offline, and
+// brings it back: a shard into its own registry, or everything into a new one. It reads archives' objects in the same way.
 //
 //	manifest       the signed root, and the shards that the epoch had
 //	shard-00012    a part: the range proof of all that shard's records
@@ -10,10 +10,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/tools/audit"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -57,21 +59,52 @@ func damaged(err error) error {
 	return fmt.Errorf("%w: %w", verify.ErrInvalid, err)
 }
 
-// An Export is a folder whose manifest has been checked. Any of its parts may
+// An Export is a folder, or a prefix of a bucket, whose manifest has been checked. Any of its parts may
 // be missing or damaged.
 type Export struct {
 	Dir    string
 	Signed *verify.SignedRoot
 	Shards []verify.Shard // in key order
 
+	// Charter is the newest beside archives' objects, or nil.
+	Charter *wire.Charter
+
 	verifier *verify.Verifier
+	place    place // nil stands for the folder Dir
+	// These are nil unless it was replayed from archives' objects.
+	replayed   *replayed
+	ownHistory kept.Prefixes
+}
+
+func (e *Export) files() place {
+	if e.place == nil {
+		return folderAt(e.Dir)
+	}
+	return e.place
+}
+
+// IsArchived reports whether e was replayed from archives' objects.
+func (e *Export) IsArchived() bool { return e.replayed != nil }
+
+// Close deletes what OpenAny has replayed. e may be nil.
+func (e *Export) Close() error {
+	if e == nil || e.replayed == nil {
+		return nil
+	}
+	return e.replayed.close()
 }
 
 // Open reads the manifest in dir. A fault in it wraps verify.ErrInvalid.
 func Open(v *verify.Verifier, dir string) (*Export, error) {
-	path := filepath.Join(dir, manifestFile)
-	data, err := os.ReadFile(path)
+	where, err := placeOf(dir)
 	if err != nil {
+		return nil, err
+	}
+	path := where.path(manifestFile)
+	data, err := readFile(where, manifestFile)
+	if errors.Is(err, bucket.ErrSilent) || errors.Is(err, bucket.ErrRefused) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is not an export: %w", dir, err)
 	}
 	var m manifest
@@ -85,12 +118,12 @@ func Open(v *verify.Verifier, dir string) (*Export, error) {
 	if err := audit.CheckTiling(v.Key().Params(), m.shards); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, damaged(err))
 	}
-	return &Export{Dir: dir, Signed: signed, Shards: m.shards, verifier: v}, nil
+	return &Export{Dir: dir, Signed: signed, Shards: m.shards, verifier: v, place: where}, nil
 }
 
-func partPath(dir string, shard uint32) string {
-	return filepath.Join(dir, fmt.Sprintf("%s%05d", partPrefix, shard))
-}
+func partName(shard uint32) string { return fmt.Sprintf("%s%05d", partPrefix, shard) }
+
+func partPath(dir string, shard uint32) string { return filepath.Join(dir, partName(shard)) }
 
 // A Share is one of several machines' portion of the shards: number Index of
 // Count, from 1. The zero value is all of them.

@@ -77,24 +77,23 @@ func parsePart(file io.ReaderAt, size int64) (*part, error) {
 }
 
 // withPart calls use while the part at path is open.
-func withPart(path string, use func(*part) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+func withPart(path string, use func(*part) error) error { return withFile(path, asPart(path, use)) }
+
+func asPart(path string, use func(*part) error) func(*os.File) error {
+	return func(file *os.File) error {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		p, err := parsePart(file, info.Size())
+		if err == nil {
+			err = use(p)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	p, err := parsePart(file, info.Size())
-	if err == nil {
-		err = use(p)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
 }
 
 // records yields the part's records a segment at a time, each proven under

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
-	"os"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/client"
@@ -35,13 +33,17 @@ func Plan(e, older *Export) ([]Source, error) {
 	if older != nil && older.Signed.Epoch > e.Signed.Epoch {
 		return nil, fmt.Errorf("%s is of epoch %d, which is after %s's %d", older.Dir, older.Signed.Epoch, e.Dir, e.Signed.Epoch)
 	}
+	lacks, err := e.lacks()
+	if err != nil {
+		return nil, err
+	}
 	var spans []Source
 	for _, shard := range e.Shards {
-		_, err := os.Stat(partPath(e.Dir, shard.Number))
+		err := lacks(shard.Number)
 		if err == nil {
 			spans = append(spans, Source{Lo: shard.Lo, Hi: shard.Hi, From: e, part: shard})
 			continue
-		} else if !errors.Is(err, fs.ErrNotExist) || older == nil {
+		} else if older == nil {
 			return nil, fmt.Errorf("the export lacks shard %d: %w", shard.Number, err)
 		}
 		// The shard may have split off from an earlier one, or have absorbed several.

@@ -32,26 +32,21 @@ func (s *Source) records() iter.Seq2[*verify.Record, error] {
 			}
 			return replaced, true
 		}
-		err := s.From.withPart(s.part, func(p *part) error {
-			for records, err := range p.records(s.From.verifier, s.From.Signed.Root) {
-				if err != nil {
-					return err
+		for records, err := range s.From.records(s.part) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i := range records {
+				if !page.Within(records[i].Key, s.Lo, s.Hi) {
+					continue
 				}
-				for i := range records {
-					if !page.Within(records[i].Key, s.Lo, s.Hi) {
-						continue
-					}
-					if replaced, more := upTo(records[i].Key); !more || !replaced && !yield(&records[i], nil) {
-						return nil
-					}
+				if replaced, more := upTo(records[i].Key); !more || !replaced && !yield(&records[i], nil) {
+					return
 				}
 			}
-			upTo(nil)
-			return nil
-		})
-		if err != nil {
-			yield(nil, err)
 		}
+		upTo(nil)
 	}
 }
 

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/operator"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/archivist/objects"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
+)
+
+func init() { register(groupOperate, setBucketCommand) }
+
+const bucketHelp = "A bucket's credential comes from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Also set AWS_REGION, or\n" +
+	"AWS_ENDPOINT_URL if the server is not Amazon's."
+
+func setBucketCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "set-bucket FOLDER (s3://NAME/PREFIX | none)",
+		Short: "Have this machine's archives back up to a bucket, or to their own folders",
+		Long: "Try a bucket, and save it with its credential for each archive in FOLDER. An archive takes a new credential\n" +
+			"at once, and a new bucket when it is next started. It then stores all its epochs there.\n\n" + bucketHelp,
+		Example: "  shardroot set-bucket /var/lib/shardroot s3://backups/registry",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			archives, err := registry.ReadMachine(args[0])
+			if err != nil {
+				return err
+			} else if archives = slices.DeleteFunc(archives, func(p *registry.Process) bool { return !p.Self.ID.IsArchive() }); len(archives) == 0 {
+				return usageErrorf("%s has no archive; 'shardroot invite --archive' adds one", args[0])
+			}
+			var place *bucket.Place
+			if args[1] != "none" {
+				if place, err = tryBucket(cmd.Context(), args[1]); err != nil {
+					return err
+				}
+			}
+			for _, p := range archives {
+				if err := p.SetBucket(place); err != nil {
+					return err
+				} else if err := a.print(map[string]any{"name": p.Self.ID.String(), "bucket": args[1]},
+					"the bucket of %v is %s; restart it, unless only the credential is new", p.Self.ID, args[1]); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+}
+
+// tryBucket makes each kind of request that an archive does.
+func tryBucket(ctx context.Context, url string) (*bucket.Place, error) {
+	place, err := bucket.FromEnvironment(url, os.Getenv)
+	if err != nil {
+		return nil, withCode(exitUsage, err)
+	}
+	store, err := bucket.NewS3(place, nil)
+	if err != nil {
+		return nil, err
+	}
+	data := []byte(rand.Text())
+	name := objects.Named("probe", data)
+	if _, err = store.List(ctx, ""); err == nil {
+		err = objects.Write(ctx, store, name, data)
+	}
+	if err == nil {
+		err = store.Delete(ctx, name)
+	}
+	return &place, err
+}
+
+// bucketToJoinWith tries an invitation's bucket before that is used up. It returns nil if there is none, or an earlier run has saved it.
+func bucketToJoinWith(ctx context.Context, invitation *operator.Invitation, dir string) (*bucket.Place, error) {
+	joined, _ := registry.ReadMachine(dir) // It may not exist yet.
+	if invitation.Bucket == "" || slices.ContainsFunc(joined, func(p *registry.Process) bool {
+		saved, _ := p.Bucket()
+		return p.Invitation == invitation.Digest() && saved != nil
+	}) {
+		return nil, nil
+	}
+	return tryBucket(ctx, invitation.Bucket)
+}
+
+// troubles says each of an archive's in words.
+var troubles = map[string]string{
+	"unfinished":     "the backup is not whole yet",
+	"no_room":        "NO ROOM TO BACK UP THE EARLIER EPOCHS",
+	"bucket_alters":  "THE BUCKET DOES NOT GIVE BACK WHAT IT IS GIVEN",
+	"bucket_refuses": "THE BUCKET REFUSES REQUESTS, AND THE ARCHIVE'S LOG SAYS WHY",
+	"bucket_silent":  "THE BUCKET DOES NOT ANSWER",
+}
+
+func describeBackup(b client.Backup) string {
+	where := "a folder"
+	if b.InBucket {
+		where = "a bucket"
+	}
+	text := "nothing backed up to " + where + " yet"
+	if b.Epoch != nil {
+		text = fmt.Sprintf("backed up to %s as far as epoch %d, %v behind", where, *b.Epoch, time.Duration(b.AgeSeconds*float64(time.Second)).Round(time.Second))
+	}
+	if said := troubles[b.Trouble]; said != "" {
+		return text + "; " + said
+	} else if b.Trouble != "" {
+		return text + "; THE BACKUP FAILS, AND THE ARCHIVE'S LOG SAYS WHY"
+	}
+	return text
+}

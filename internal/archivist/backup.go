@@ -1,0 +1,236 @@
+package archivist
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/archivist/objects"
+	"github.com/shardroot/shardroot/internal/archivist/volume"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+)
+
+// This file sees to it that the home of the objects, which is a bucket or a folder, has each volume's.
+// Nothing waits for it: a new epoch's objects are on the archive's own disk first.
+
+const (
+	// olderAtOnce is how many volumes are seen to at a time, beside the one with the newest epoch.
+	olderAtOnce = 2
+	// After a failure, a routine rests for a time that doubles up to longestRest epochs.
+	longestRest = 8
+	// A scrub reads about sampleBytes of each volume in a bucket, but at least all of it in a week of hours.
+	sampleBytes, mostSamples = 256 << 20, 7 * 24
+)
+
+var errUnfinished = errors.New("the backup is not whole yet")
+
+// backups is what the routines that keep the objects share.
+type backups struct {
+	// troubles has the last error of each of them, by its name.
+	troubles sync.Map
+	// tended has the runs that a routine is seeing to, with how far each is backed up, and
+	// retired those whose volumes this process has deleted. Both are by name.
+	tended, retired sync.Map
+	older           chan struct{}
+	sweep           chan struct{}
+
+	lostObjects atomic.Uint64
+	last        atomic.Pointer[wire.Backup]
+}
+
+// A standing is how far one run is backed up. The epochs from end up to idleEnd have changed no record.
+type standing struct{ end, idleEnd uint64 }
+
+// persist calls try until ctx ends. After a success it pauses for as long as rest does.
+func (a *Archive) persist(ctx context.Context, name string, try func() error, rest func()) {
+	defer a.backups.troubles.Delete(name)
+	for warnings, pause := newWarnings(), a.pause(); ctx.Err() == nil; {
+		err := try()
+		if err == nil {
+			if last, had := a.backups.troubles.LoadAndDelete(name); had && !errors.Is(last.(error), errUnfinished) {
+				a.cfg.Log.Info("backing up again", "what", name)
+				a.reportSoon()
+			}
+			rest()
+			pause = a.pause()
+			continue
+		}
+		if a.backups.troubles.Store(name, err); ctx.Err() == nil && !errors.Is(err, volume.ErrDeleted) {
+			warnings.Do(func() { a.cfg.Log.Warn("cannot back up for now", "what", name, "err", err) })
+		}
+		wait.For(ctx, pause)
+		pause = min(2*pause, longestRest*a.cfg.Settings.EpochInterval)
+	}
+}
+
+func (a *Archive) lostObject(err error) {
+	a.backups.lostObjects.Add(1)
+	a.cfg.Log.Error("an object is damaged or missing, and will be stored again", "err", err)
+}
+
+// tendVolumes gives each volume a routine for as long as it lasts.
+func (a *Archive) tendVolumes(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	stops := map[*volume.Volume]func(){}
+	for going := true; going; going = wait.For(ctx, a.pause()) {
+		all := a.library.All()
+		for v, stop := range stops {
+			if !slices.Contains(all, v) {
+				stop()
+				delete(stops, v)
+			}
+		}
+		for _, v := range slices.Backward(all) {
+			if name := v.Run().Name(); stops[v] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				stops[v] = stop
+				a.backups.tended.Store(name, standing{})
+				running.Go(func() {
+					defer nudge(a.backups.sweep)
+					defer a.backups.tended.Delete(name)
+					a.tend(ctx, v)
+				})
+			}
+		}
+	}
+}
+
+func (a *Archive) tend(ctx context.Context, v *volume.Volume) {
+	a.persist(ctx, "volume "+v.Run().Name(), func() (err error) {
+		for more := true; more && err == nil; {
+			more, err = a.tendOnce(ctx, v)
+		}
+		return err
+	}, func() {
+		if !v.BeingWritten() && !v.Damaged() {
+			v.Run().Forget()
+		}
+		select {
+		case <-v.Changed():
+		case <-ctx.Done():
+		}
+	})
+}
+
+// tendOnce sends a volume's outbox, and does a bounded piece of its other work. It reports whether more is left.
+func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume) (more bool, _ error) {
+	if v != a.library.Last() {
+		select {
+		case a.backups.older <- struct{}{}:
+			defer func() { <-a.backups.older }()
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+	run := v.Run()
+	if err := run.List(ctx); err != nil {
+		return false, err
+	}
+	v.Reconcile()
+	if err := run.Upload(ctx, v.BeingWritten(), a.lostObject); err != nil {
+		return false, err
+	}
+	a.noteStanding(run)
+	// A damaged volume is copied, and one with purged epochs too. Those must not get into a bucket meanwhile.
+	if len(v.Unexported()) > 0 && !v.Damaged() && !a.holdsPurged(v) {
+		a.backups.troubles.LoadOrStore("volume "+run.Name(), errUnfinished)
+		return true, v.Export(ctx)
+	}
+	return run.Pack(ctx, a.lostObject)
+}
+
+func (a *Archive) noteStanding(run *objects.Run) {
+	var now standing
+	if x := run.Extent(); len(x.BackedUp) > 0 {
+		if now.end = x.BackedUp[len(x.BackedUp)-1].End; x.Idle {
+			now.idleEnd = x.End
+		}
+	}
+	if old, _ := a.backups.tended.Swap(run.Name(), now); old == (standing{}) && now.end > 0 {
+		nudge(a.backups.sweep)
+	}
+}
+
+// awaitBackup returns once a new volume's first epoch is at home, or cannot get there now.
+func (a *Archive) awaitBackup(ctx context.Context, v *volume.Volume) {
+	for v.Run().Extent().HomeEnd <= v.Epochs().First && !v.Damaged() && wait.For(ctx, a.pause()) {
+		if _, troubled := a.backups.troubles.Load("volume " + v.Run().Name()); troubled {
+			return
+		}
+	}
+}
+
+func troubleOf(err error) wire.BackupTrouble {
+	switch {
+	case errors.Is(err, errUnfinished):
+		return wire.BackupUnfinished
+	case errors.Is(err, bucket.ErrSilent):
+		return wire.BucketSilent
+	case errors.Is(err, bucket.ErrRefused):
+		return wire.BucketRefuses
+	case errors.Is(err, objects.ErrAltered):
+		return wire.BucketAlters
+	case errors.Is(err, volume.ErrFull) || durable.IsFull(err):
+		return wire.BackupLacksRoom
+	}
+	return wire.BackupFails
+}
+
+// reviewBackup returns what a report says of the backup. Its age goes by the sealers' clock.
+func (a *Archive) reviewBackup() wire.Backup {
+	d := a.directory.Load()
+	self, b, asGoodEnd := d.Find(a.cfg.Self), wire.Backup{InBucket: a.shelf.HasBucket()}, uint64(0)
+	for _, value := range a.backups.tended.Range {
+		s := value.(standing)
+		b.End, asGoodEnd = max(b.End, s.end), max(asGoodEnd, s.end, s.idleEnd)
+	}
+	for _, err := range a.backups.troubles.Range {
+		b.Trouble = max(b.Trouble, troubleOf(err.(error)))
+	}
+	if b.End == 0 && b.InBucket && self.Backup.InBucket && b.Trouble == wire.BucketSilent {
+		b.End, asGoodEnd = self.Backup.End, self.Backup.End // It has not answered since the start.
+	}
+	since := max(asGoodEnd, 1) - 1
+	if asGoodEnd == 0 {
+		since = self.Joined
+	}
+	b.Age = time.Duration(d.Epoch-min(d.Epoch, since)) * a.cfg.Settings.EpochInterval
+	if held := a.statements.Annexed(); held != nil && held.Epoch+wire.ReportEpochs >= d.Epoch {
+		if root, err := a.Root(since); err == nil {
+			b.Age = max(0, held.Time.Sub(root.Time))
+		}
+	}
+	a.backups.last.Store(&b)
+	return b
+}
+
+// scrubObjects looks for objects that are damaged or missing. Each read of a bucket is paid for, so unless all are
+// wanted, it reads a sample that changes with the hour. The volume's routine then stores the lost ones again.
+func (a *Archive) scrubObjects(ctx context.Context, v *volume.Volume, all bool) error {
+	defer v.Touch()
+	return v.Run().Scrub(ctx, func(homeBytes int64) objects.Sample {
+		if all {
+			return objects.Sample{Of: 1}
+		}
+		return a.sample(homeBytes)
+	}, func(bytes int64) {
+		if a.scrubbedBytes.Add(uint64(bytes)); !all {
+			wait.For(ctx, time.Duration(bytes)*scrubStep/scrubBytes)
+		}
+	}, a.lostObject)
+}
+
+func (a *Archive) sample(homeBytes int64) objects.Sample {
+	of := int64(1)
+	if a.shelf.HasBucket() {
+		of = min(1+homeBytes/sampleBytes, mostSamples)
+	}
+	return objects.Sample{Index: uint8(time.Now().Unix() / 3600 % of), Of: uint8(of)}
+}

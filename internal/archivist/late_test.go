@@ -1,0 +1,145 @@
+package archivist
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+)
+
+// silence has the nodes give no page list of the shards for which silent holds. They hang, or else fail at once.
+func (w *world) silence(hang bool, silent func(shard uint32) bool) {
+	w.setTamper(func(from wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		r, ok := request.(*wire.PagesRequest)
+		if !ok || from.IsArchive() || !silent(r.Shard) {
+			return reply, nil
+		}
+		for hang && silent(r.Shard) && w.tb.Context().Err() == nil {
+			time.Sleep(interval)
+		}
+		return nil, errDown
+	})
+}
+
+func (w *world) sealInEach() {
+	value := fmt.Sprint(w.epoch())
+	w.seal(readstest.Put("a", value), readstest.Put("c"+value, value), wire.Write{Key: fmt.Append(nil, "c", w.epoch()-2), Delete: true},
+		readstest.Put("h"+value, value), readstest.Put("z", value))
+}
+
+// The holders hang for as long as the test likes, and the hold is an hour.
+func TestASilentShardDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
+	m := w.joinWith(store, wire.KeyRange{}).start()
+	m.backsUp()
+	var back atomic.Bool
+	w.silence(true, func(shard uint32) bool { return shard == 0 && !back.Load() })
+	first := w.epoch() + 1
+	w.sealInEach()
+	for range 20 {
+		w.sealInEach()
+		w.eventually("the other shards are proven, and in the bucket", func() bool {
+			_, err := m.Key(nil, w.epoch(), []byte("z"))
+			return err == nil && m.library.Last().Run().Extent().HomeEnd > w.epoch()
+		})
+	}
+	w.eventually("it has reported that", func() bool { return m.reported().Kept.Has(w.epoch()) })
+	if r := m.reported(); r.Next != first || r.Backup.End != first || len(w.listed().Gaps(r)) > 0 {
+		t.Errorf("got %+v, want the window held from %d, no later backup and no gap", r.ArchiveReport, first)
+	}
+	back.Store(true)
+	m.keeps(0, w.epoch())
+	m.backsUp()
+	if m.proves(0, w.epoch()); m.Stats().Volumes != 1 {
+		t.Errorf("got %d volumes, want no new copy", m.Stats().Volumes)
+	}
+	m.halt()
+	w.replays(store, 0, w.epoch())
+}
+
+func TestLateShardsAreAddedAcrossSplitsMergesAndRestarts(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, readstest.Options{Nodes: 3, PageRecords: 4, Starts: []string{"", "h", "o"}})
+			w.random = rand.New(rand.NewPCG(seed, 0))
+			m := w.joinWith(nil, wire.KeyRange{}).start()
+			m.backsUp()
+			var silent atomic.Uint32
+			w.silence(false, func(shard uint32) bool { return silent.Load()>>shard&1 == 1 })
+			for _, change := range []func(){
+				func() { w.splitTo(0, "c", 3) }, func() { w.merge(3) }, func() { w.merge(0) }, func() { w.splitTo(2, "u", 1) }, w.sealInEach,
+			} {
+				for range 3 {
+					if w.random.IntN(2) == 0 {
+						silent.Store(w.random.Uint32() & w.random.Uint32())
+					}
+					w.sealInEach()
+					w.sealRandom(1)
+					if w.eventually("it has gone on", func() bool { return m.end() >= w.epoch() }); w.random.IntN(4) == 0 {
+						m.kill()
+						m.start()
+					}
+				}
+				change()
+			}
+			silent.Store(0)
+			m.keeps(0, w.epoch())
+			m.backsUp()
+			m.proves(0, w.epoch())
+			m.halt()
+			w.replays(m.folder(), 0, w.epoch())
+		})
+	}
+}
+
+// One shard comes late while another stays lacked, so the objects' names cannot show what is missing.
+func TestAPowerCutWhileAShardComesLateLosesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{PageRecords: 4})
+	m, disk := w.join(wire.KeyRange{}), vfs.NewCrashableMem()
+	var mu sync.Mutex
+	var crashes []*vfs.MemFS
+	var silent atomic.Uint32
+	random := rand.New(rand.NewPCG(7, 8))
+	m.fs = errorfs.Wrap(lockless{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if silent.Load() == 0b10 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+			mu.Lock()
+			defer mu.Unlock()
+			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50, 100}[len(crashes)%3], RNG: random}))
+		}
+		return nil
+	}))
+	m.start().backsUp()
+	silent.Store(0b11)
+	w.silence(false, func(shard uint32) bool { return silent.Load()>>shard&1 == 1 })
+	for range 3 {
+		w.sealInEach()
+	}
+	w.eventually("it has gone on", func() bool { return m.end() > w.epoch() })
+	silent.Store(0b10)
+	w.eventually("the first shard has come", func() bool {
+		_, err := m.Key(nil, w.epoch(), []byte("a"))
+		return err == nil
+	})
+	m.halt()
+	silent.Store(0)
+	for _, m.fs = range crashes {
+		w.edit(func(d *wire.Archives) { d.Find(m.id).Kept, d.Find(m.id).Backup = nil, wire.Backup{} })
+		m.start().keeps(0, w.epoch())
+		m.isBackedUp()
+		m.proves(0, w.epoch())
+		m.halt()
+		w.replays(m.folder(), w.epoch(), w.epoch())
+	}
+}

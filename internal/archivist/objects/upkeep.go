@@ -1,0 +1,304 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file moves, joins, checks and deletes a run's objects. But for Delete, it removes
+// a segment only once the home has another with all of its epochs, which has been read back.
+
+const (
+	// idleEpochs may wait in the outbox, so that they share one request.
+	idleEpochs = 30
+	// Segments of fewer than smallEpochs and smallBytes are joined, once they come to packEpochs or fill an object.
+	smallEpochs, smallBytes, packEpochs = 128, fullBytes / 4, 256
+)
+
+// isLoss reports whether a read failed for the object's own fault. Another try will not help then.
+func isLoss(err error, s side) bool {
+	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || s == local && durable.IsUnreadable(err)
+}
+
+// groups divides segments into those that follow each other, and fit in one. It says of each whether it is full.
+func groups(all []entry, use func(group []entry, full bool)) {
+	for len(all) > 0 {
+		n, bytes := 1, all[0].bytes
+		full := func() bool { return bytes >= fullBytes || all[n-1].last+1-all[0].first >= packEpochs }
+		for ; n < len(all) && !full() && all[n].first == all[n-1].last+1 && all[n].lacking == all[0].lacking &&
+			all[n].last-all[0].first < maxSegmentEpochs; n++ {
+			bytes += all[n].bytes
+		}
+		use(all[:n], full())
+		all = all[n:]
+	}
+}
+
+// join stores a group's epochs at home as one segment, and removes the group. It stops short of one that is lost.
+func (r *Run) join(ctx context.Context, group []entry, lost func(error)) error {
+	var epochs segment
+	for i, e := range group {
+		more, err := r.readSegment(ctx, e)
+		if isLoss(err, e.side) {
+			r.spoil(e)
+			lost(err)
+			group = group[:i]
+			break
+		} else if err != nil {
+			return err
+		}
+		epochs = append(epochs, more...)
+	}
+	if len(group) == 0 {
+		return nil
+	}
+	joined, err := r.putSegment(ctx, r.shelf.home(), epochs, group[0].lacking)
+	for _, e := range group {
+		if err == nil && (e.name != joined || e.side != r.shelf.home()) {
+			err = r.remove(ctx, e.side, e.name)
+		}
+	}
+	return err
+}
+
+// Upload sends the outbox to the bucket. With more, epochs that changed nothing wait for a few others.
+// lost is told of each object that is found damaged or missing, whose epochs then no longer count as stored.
+func (r *Run) Upload(ctx context.Context, more bool, lost func(error)) error {
+	if x := r.Extent(); !x.Unsent || more && x.Idle && x.End-x.HomeEnd < idleEpochs {
+		return nil
+	}
+	// The parts are looked at second, so they include all that those segments refer to.
+	waiting := r.entries(func(e entry) bool { return e.side == local && !e.spoilt })
+	err := inParallel(ctx, r.partsOn(local), func(ctx context.Context, n name) error {
+		data, err := Read(ctx, r.shelf.stores[local], r.path(n.String()))
+		if isLoss(err, local) {
+			lost(err)
+			if err = r.spoilUsers(ctx, n); err != nil {
+				return err
+			}
+		} else if err != nil {
+			return err
+		} else if err := r.put(ctx, remote, n, data); err != nil {
+			return err
+		}
+		return r.remove(ctx, local, n)
+	})
+	if err != nil {
+		return err
+	}
+	for _, spoilt := range r.entries(func(e entry) bool { return e.spoilt }) {
+		waiting = slices.DeleteFunc(waiting, func(e entry) bool { return compareEntries(e, spoilt) == 0 })
+	}
+	var all [][]entry
+	groups(waiting, func(group []entry, _ bool) { all = append(all, group) })
+	return inParallel(ctx, all, func(ctx context.Context, group []entry) error { return r.join(ctx, group, lost) })
+}
+
+func (r *Run) partsOn(s side) []name {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(r.parts[s]), compareNames)
+}
+
+func (r *Run) hasPart(n name) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.parts[local][n] > 0 || r.parts[remote][n] > 0
+}
+
+// spoilUsers follows the loss of a part.
+func (r *Run) spoilUsers(ctx context.Context, part name) error {
+	for _, e := range r.covering(part.first) {
+		if epochs, err := r.readSegment(ctx, e); isLoss(err, e.side) || epochs.parts()[part] {
+			r.spoil(e)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// superseded returns the segments for each of whose epochs the home has a better one.
+func (r *Run) superseded() (needless []entry) {
+	home, all := r.shelf.home(), r.entries(func(entry) bool { return true })
+	end := uint64(0)
+	for i, e := range all {
+		overlaps := e.first < end || i+1 < len(all) && all[i+1].first <= e.last
+		if end = max(end, e.last+1); !overlaps || e.side != home && !e.spoilt {
+			continue
+		}
+		// Of two that are as good, the longer stays, and so none is removed for one that is removed for it.
+		better := func(other entry) bool {
+			return other.side == home && !other.spoilt && other.lacking <= e.lacking &&
+				(e.spoilt || other.lacking < e.lacking || other.last-other.first > e.last-e.first)
+		}
+		epoch := e.first
+		for epoch <= e.last {
+			others := r.covering(epoch)
+			at := slices.IndexFunc(others, better)
+			if at < 0 {
+				break
+			}
+			epoch = others[at].last + 1
+		}
+		if epoch > e.last {
+			needless = append(needless, e)
+		}
+	}
+	return needless
+}
+
+// Pack joins one group of the home's small segments, so that their number follows the bytes and not the epochs.
+// It also removes those that are superseded. It reports whether there are more groups.
+func (r *Run) Pack(ctx context.Context, lost func(error)) (more bool, _ error) {
+	for _, e := range r.superseded() {
+		// What is to stand in for it may have been found by a listing, and never read.
+		for epoch := e.first; epoch <= e.last; epoch++ {
+			for _, other := range r.covering(epoch) {
+				if other.name == e.name || other.spoilt {
+					continue
+				} else if err := r.check(ctx, other, lost); err != nil {
+					return false, err
+				}
+				epoch = max(epoch, other.last)
+			}
+		}
+		if !slices.ContainsFunc(r.superseded(), func(still entry) bool { return compareEntries(e, still) == 0 }) {
+			continue
+		} else if err := r.remove(ctx, e.side, e.name); err != nil {
+			return false, err
+		}
+	}
+	var full [][]entry
+	groups(r.entries(func(e entry) bool {
+		return e.side == r.shelf.home() && !e.spoilt && e.bytes < smallBytes && e.last-e.first < smallEpochs-1
+	}), func(group []entry, isFull bool) {
+		if isFull {
+			full = append(full, group)
+		}
+	})
+	if len(full) == 0 {
+		return false, nil
+	}
+	return len(full) > 1, r.join(ctx, full[0], lost)
+}
+
+// check reads a segment, and looks for its parts.
+func (r *Run) check(ctx context.Context, e entry, lost func(error)) error {
+	epochs, err := r.readSegment(ctx, e)
+	for part := range epochs.parts() {
+		if !r.hasPart(part) {
+			err = fmt.Errorf("%v/%s: %w", r.shelf.stores[e.side], r.path(part.String()), fs.ErrNotExist)
+		}
+	}
+	if !isLoss(err, e.side) {
+		return err
+	}
+	if r.spoil(e) {
+		lost(err)
+	}
+	return nil
+}
+
+// A Sample is one in every so many objects. All are read by the samples with each Index below Of.
+type Sample struct{ Index, Of uint8 }
+
+func (s Sample) has(hash wire.Hash) bool { return hash[0]%s.Of == s.Index }
+
+// Has reports whether the object with a name is among s.
+func (s Sample) Has(name string) bool {
+	_, hash, ok := splitName(name)
+	return ok && s.has(hash)
+}
+
+// Scrub lists the run again, and reads its first epoch's segments and a sample of its objects at home.
+// read is told the size of each, and may wait.
+func (r *Run) Scrub(ctx context.Context, sample func(homeBytes int64) Sample, read func(bytes int64), lost func(error)) error {
+	count := func(by int) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.scrubs += by
+	}
+	count(1)
+	defer count(-1)
+	before := r.Extent().Stored
+	if err := r.listAgain(ctx); err != nil {
+		return err
+	}
+	for _, gone := range before.Without(r.Extent().Stored) {
+		lost(fmt.Errorf("%v/%s: the objects of epochs %d to %d are gone", r.shelf.Home(), r.path(""), gone.First, gone.End-1))
+	}
+	home := r.shelf.home()
+	segments := r.entries(func(e entry) bool { return e.side == home && !e.spoilt })
+	r.mu.Lock()
+	parts := maps.Clone(r.parts[home])
+	r.mu.Unlock()
+	var homeBytes int64
+	for _, e := range segments {
+		homeBytes += e.bytes
+	}
+	for _, bytes := range parts {
+		homeBytes += bytes
+	}
+	s := sample(homeBytes)
+	for _, e := range segments {
+		if e.first != r.first && !s.has(e.hash) {
+			continue
+		} else if err := r.check(ctx, e, lost); err != nil {
+			return err
+		}
+		read(e.bytes)
+	}
+	for n, bytes := range parts {
+		if !s.has(n.hash) {
+			continue
+		}
+		_, err := Read(ctx, r.shelf.stores[home], r.path(n.String()))
+		if isLoss(err, home) {
+			lost(err)
+			err = r.spoilUsers(ctx, n)
+		}
+		if err != nil {
+			return err
+		}
+		read(bytes)
+	}
+	return ctx.Err()
+}
+
+// Delete removes all of the run that it can.
+func (r *Run) Delete(ctx context.Context) error {
+	return errors.Join(r.deleteOn(ctx, local), r.deleteOn(ctx, remote))
+}
+
+// DeleteOutbox removes what has yet to go to the bucket.
+func (r *Run) DeleteOutbox(ctx context.Context) error { return r.deleteOn(ctx, local) }
+
+// deleteOn begins with the first epoch, so that what a crash leaves passes for no backup.
+func (r *Run) deleteOn(ctx context.Context, s side) error {
+	store := r.shelf.stores[s]
+	if store == nil {
+		return nil
+	}
+	var names []name
+	err := r.list(ctx, s, true)
+	for _, e := range r.entries(func(e entry) bool { return e.side == s }) {
+		names = append(names, e.name)
+	}
+	if err == nil {
+		err = inParallel(ctx, append(names, r.partsOn(s)...), func(ctx context.Context, n name) error { return store.Delete(ctx, r.path(n.String())) })
+	}
+	for _, folder := range []string{r.path(segmentsFolder), r.path(partsFolder), r.shelf.prefix + "/" + r.name} {
+		if err == nil {
+			err = store.Delete(ctx, folder)
+		}
+	}
+	return err
+}

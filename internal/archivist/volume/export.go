@@ -1,0 +1,202 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardroot/shardroot/internal/archivist/objects"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file makes a volume's objects from its index, which has just hashed each changed page.
+// The same code stores a new epoch, replaces a lost object, and converts a volume of an earlier release.
+
+// An exporter goes through epochs in a row.
+type exporter struct {
+	volume *Volume
+	next   uint64
+	// These are of the epoch before. What is missing is read when it is needed.
+	table objects.Table
+	lists map[uint32]*List
+}
+
+// table returns an epoch's shards as an object has them.
+func (v *Volume) table(epoch uint64) (t objects.Table, _ error) {
+	err := v.use(func(db *pebble.DB) error {
+		var shards layout
+		var all tops
+		if err := cmp.Or(v.inForce(db, []byte{layoutKind}, epoch, &shards), v.inForce(db, []byte{openingsKind}, epoch, &all)); err != nil {
+			return err
+		}
+		t = make(objects.Table, len(shards))
+		return iterate(db, &pebble.IterOptions{LowerBound: []byte{stepKind}, UpperBound: []byte{stepKind + 1}}, func(it *pebble.Iterator) error {
+			for i := range shards {
+				s, last := &shards[i], new(step)
+				bounds := v.upTo(stepPrefix(s.Shard), epoch)
+				at, found := slices.BinarySearchFunc(all, s.Shard, func(t top, shard uint32) int { return cmp.Compare(t.shard, shard) })
+				if !found || !it.SeekLT(bounds.UpperBound) || !slices.Equal(it.Key()[:len(bounds.LowerBound)], bounds.LowerBound) {
+					return fmt.Errorf("shard %d has no state at epoch %d", s.Shard, epoch)
+				} else if err := codec.Decode(it.Value(), last); err != nil {
+					return err
+				}
+				t[i] = objects.Shard{Number: s.Shard, Lo: s.Lo, Hi: s.Hi, Seq: last.seq, Data: last.data, Lacked: len(last.edits) == 0}
+				t[i].SetTop(all[at].points)
+			}
+			return nil
+		})
+	})
+	return t, err
+}
+
+func sealedOf(s *objects.Shard) *wire.SealedShard {
+	return &wire.SealedShard{ShardState: wire.ShardState{Shard: s.Number, Lo: s.Lo, Hi: s.Hi}}
+}
+
+// export adds the next epoch to b. known has any of its lists.
+func (x *exporter) export(b *objects.Builder, known map[uint32]*List) (err error) {
+	v, epoch := x.volume, x.next
+	if x.table == nil && epoch > v.first {
+		if x.table, err = v.table(epoch - 1); err != nil {
+			return err
+		}
+	}
+	table, err := v.table(epoch)
+	if err != nil {
+		return err
+	}
+	root, err := v.SignedRoot(epoch)
+	if err == nil {
+		err = b.Begin(epoch, root, table)
+	}
+	lists := make(map[uint32]*List, len(table))
+	for i := 0; i < len(table) && err == nil; i++ {
+		if s := &table[i]; !s.Lacked {
+			lists[s.Number], err = x.exportShard(b, s, known[s.Number])
+		}
+	}
+	if err == nil {
+		x.next, x.table, x.lists = epoch+1, table, lists
+	}
+	return err
+}
+
+// exportShard returns the shard's list, if that was needed. list may be nil.
+func (x *exporter) exportShard(b *objects.Builder, s *objects.Shard, list *List) (_ *List, err error) {
+	v, before := x.volume, x.table.Over(s.Lo, s.Hi)
+	// The rows of a range that was lacked or not kept are unchecked, so no change can be told from them.
+	whole := before == nil || before.Lacking() > 0
+	var older *List
+	if was := before.Find(s.Number); was != nil && !whole {
+		if older = x.lists[s.Number]; was.Data == s.Data && slices.Equal(was.Lo, s.Lo) && slices.Equal(was.Hi, s.Hi) {
+			return older, nil
+		} else if older == nil {
+			if older, err = v.List(x.next-1, sealedOf(was)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if list == nil {
+		if list, err = v.listAfter(older, x.next, sealedOf(s)); err != nil {
+			return nil, err
+		}
+	}
+	pages := &wire.PageEdits{Whole: older == nil}
+	for i := 0; pages.Whole && i < list.SlotsUsed(); i++ {
+		pages.Pages = append(pages.Pages, list.PageInfo(i))
+	}
+	if !pages.Whole {
+		pages.Pages = list.EditsSince(older)
+	}
+	request := &wire.RecordsRequest{Pull: wire.Pull{Cut: wire.Mark{Epoch: x.next}}, Ranges: list.Ranges(list.Unlike(older))}
+	if !whole {
+		request.Base = &wire.Mark{Epoch: x.next - 1}
+	}
+	for err = b.AddChange(s.Number, whole, pages); err == nil; {
+		reply, failed := v.Records(request)
+		if failed != nil {
+			return nil, failed
+		} else if err = b.AddRows(reply.Written); len(reply.Next) == 0 {
+			break
+		}
+		request.Ranges = request.Ranges[slices.IndexFunc(request.Ranges, func(r wire.KeyRange) bool { return r.Has(reply.Next) }):]
+		request.Ranges[0].Lo = reply.Next
+	}
+	return list, err
+}
+
+// listAfter is List, but quicker if older, which may be nil, is the shard's list of the epoch before.
+func (v *Volume) listAfter(older *List, epoch uint64, shard *wire.SealedShard) (l *List, err error) {
+	var s step
+	if err := v.use(func(db *pebble.DB) error { return v.inForce(db, stepPrefix(shard.Shard), epoch, &s) }); err != nil {
+		return nil, err
+	} else if older == nil || s.whole {
+		return v.List(epoch, shard)
+	}
+	var all edits
+	err = codec.Decode(s.edits, &all)
+	pages := make([]wire.PageInfo, len(all))
+	for i, e := range all {
+		if pages[i] = (wire.PageInfo{Slot: e.slot, Lo: e.lo}); err == nil {
+			err = pages[i].Digest.SetBytesCanonical(e.digest[:])
+		}
+		if at, had := older.indexOf(e.slot); had && !e.moves {
+			pages[i].Lo = older.pages[at].lo
+		}
+	}
+	if err == nil {
+		l, err = older.With(v.library.cfg.Params.Shape, shard, pages)
+	}
+	if err != nil {
+		return nil, v.Condemn(err)
+	}
+	return l, nil
+}
+
+// Run returns v's objects.
+func (v *Volume) Run() *objects.Run { return v.run }
+
+// Unexported returns the epochs of which v's index has more than its objects, as far as those have been listed.
+func (v *Volume) Unexported() wire.EpochSet {
+	all, complete := v.Epochs(), v.Complete() // An epoch is exported before it is among these.
+	x := v.run.Extent()
+	return wire.SetOf(slices.Concat(x.Stored.Lacks(all), complete.Without(x.Complete))...)
+}
+
+// Export stores one segment's worth of the Unexported epochs. Calls must not overlap.
+// It may be interrupted anywhere, since what is left to do is always told from the objects' names.
+func (v *Volume) Export(ctx context.Context) error {
+	missing := v.Unexported()
+	if len(missing) == 0 {
+		v.backlog = nil
+		return nil
+	}
+	// Following comes first, so this stops while that still has room.
+	if !v.library.cfg.Shelf.HasBucket() && v.library.roomFor(2) != nil {
+		return fmt.Errorf("%w, so epochs %d to %d are only in their index", ErrFull, missing[0].First, missing[0].End-1)
+	}
+	x, b := v.backlog, v.run.BuildAtHome(ctx)
+	if v.backlog = nil; x == nil || x.next != missing[0].First || x.table.Lacking() > 0 {
+		// Pebble may have forgotten a table without an error, and its epochs must not pass for idle ones.
+		if err := v.checkEpochs(); err != nil {
+			return err
+		}
+		x = &exporter{volume: v, next: missing[0].First}
+	}
+	for x.next < missing[0].End && !b.Full() {
+		if err := cmp.Or(ctx.Err(), x.export(b, nil)); err != nil {
+			return err
+		}
+	}
+	if err := b.Flush(); err != nil {
+		return err
+	}
+	if x.next < missing[0].End {
+		v.backlog = x
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+# Backing up to a bucket
+
+Each backup was a whole copy of one epoch in a local folder, so a lost cluster lost all that came since. And an archive's only truth was a Pebble database, whose logs and manifest we had come to mend by hand:
+18 of the archives' 31 bugs had lost data. [The manual](../docs/buckets.md) has the result.
+
+## Who writes, and what
+
+| Option | Outcome |
+|---|---|
+| Store each root in the bucket before signing it, as Sunlight does | The bucket would join every write's path |
+| An object for each shard and epoch, from the nodes | By estimate $53,000 a month in requests at full size |
+| A manifest with compare-and-swap, as in SlateDB | Signed roots already order our objects. Names that end with hashes need no lock, and a lost reply costs only a second put |
+| **An archive writes one object for each epoch** | Chosen. It has already pulled and checked that epoch, so the nodes do nothing more |
+
+A prototype measured 286 bytes for a write of 232, and the object in the bucket 0.5 to 1.0 s after its seal.
+
+The library is the AWS SDK's `service/s3` alone: 3.3 MB and 11 modules, against 2.7 MB and 19 for minio-go, and 23 MB and 41 for gocloud.dev. Without Content-MD5 it reported success for a body with a flipped bit, even with its own SHA-256 checksum.
+Its paginator takes a truncated page without a token for the last, so we page by hand. Its quota of retries is off, since after an outage it hides the server's own error.
+
+## Objects are made from the index
+
+The design had an epoch's object written first, from what was pulled, and indexed afterwards.
+
+| Option | Outcome |
+|---|---|
+| Keep what is pulled in memory, as the prototype did | Failed attempts and false hints must be undone there too, and a first copy does not fit |
+| **Read the epoch's rows back from the index, once its pages have been hashed** | Chosen. An epoch is reported only after both are durable, so the promise is the same |
+
+One routine then stores a new epoch, replaces a lost object, converts the volumes of earlier releases, and fills a new bucket. What is left to do is the volume's epochs less those in the objects' names, so there is no progress to store, and it can be interrupted anywhere.
+
+Snapshots were to be export parts. Those need an opening for every page, which an archive does not keep. A page list with its records proves as much once every shard's is summed, so a snapshot is just an epoch whose changes are whole.
+
+## How many objects
+
+With a seal each second, 30 days are 2.6 million epochs.
+
+| Option | Outcome |
+|---|---|
+| One flat folder, and a snapshot every 100,000 segments | It was the design. A quiet registry would copy its whole state each day, and a start would list millions of names |
+| **A folder for each volume, whose small segments are joined** | Chosen. There are then about as many objects as 4 MiB go into the bytes, or one for each 256 epochs. A volume's names are in memory only while it is written, scrubbed or copied |
+
+Joining costs one more read for each epoch, which is a twelfth of the price of its put.
+
+## A silent shard
+
+One shard whose holders were silent stalled its archive, and so every shard's backup, for up to half the hold.
+
+| Option | Outcome |
+|---|---|
+| Go on after three epochs, and leave a gap | It gives up history that waiting used to keep |
+| Go on, and let the filler mend those epochs later | It begins a new volume, which is a copy of all keys for each such fault |
+| **Go on, hold the window, and add the shard to the same volume later** | Chosen. Rows and steps are keyed by epoch, so that is sound as long as every later epoch lacks those keys too. The late epochs get new objects, whose names say that they lack less |
+
+Only a probe beside the follower waits for silent holders. The first version widened a late range when its shard merged, and found the ranges again after a restart by each shard's number. A seeded test of splits, merges and kills failed on six seeds of eight.
+Now a merged shard has its own range, which waits for those that it overlaps, and a start walks the tables back. The probe also counted the archive's own answers at first, so one that was cut off thought that it reached the nodes.
+
+## The index is disposable
+
+| Option | Outcome |
+|---|---|
+| Replay the objects into the same volume | It is a second way in, with checks of its own, and cannot use the window or another archive for a lost object |
+| **Let a damaged volume answer pulls from its objects** | Chosen. The filler copies it as it did before, and needs nothing new but to begin at the volume's first epoch. The copy writes its objects again, which costs bandwidth but little time |
+
+So the salvage of logs and manifests, the watch on open files, the second reading through a checkpoint and the piecing of remnants were deleted. The tests of their bugs now require that an only archive loses nothing.
+
+One case got worse. If the index and the object of one epoch are both lost, and no other archive has it, the volume's later epochs cannot be pulled, since objects have only changes. Salvage would have kept the other shards of those.
+Before, that took one fault and cost some records. Now one fault costs nothing, and two cost more.
+
+Nothing is deleted for failing its hash until its replacement has been read back. A proxy that damaged every reply would otherwise have had the archive empty its own bucket.
+
+## Expiry
+
+A volume's objects go with it, once the bucket has a whole backup that is as new. That alone would have left a purged value in the bucket for a whole retention, since a volume expires only with its last epoch.
+So any change of the retention has the volumes with expired epochs copied without them, in the way that damaged ones are.
+
+An upgrade doubles an archive's bytes, and `--disk` would then have deleted half its history. So the objects that an upgrade adds do not count.
+
+## The charter
+
+A restore under the same key needs the revocations and the kept prefixes, and must not take a bucket's word for them. A hash in the statement would have every seal pay for them.
+Instead an archive asks each sealer to sign what it has, sends the hash of the last, and stores a text that most have signed. A bucket can still hide the newest one.
