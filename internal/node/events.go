@@ -126,6 +126,7 @@ func (n *Node) Tick() {
 	}
 	n.hearsay.Tick()
 	n.cache.Tick()
+	n.heat.Tick(n.intake.Taken())
 	if n.intake.Tick(); !n.intake.Idle() {
 		n.peers.Stir()
 	}
@@ -145,7 +146,7 @@ func (n *Node) Tick() {
 // TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
 // ride on the ticks that review the shards.
 func (n *Node) TickDue() time.Duration {
-	return min(n.peers.Due(), n.schedule.Due(), n.session.Due(), n.cache.Due())
+	return min(n.peers.Due(), n.schedule.Due(), n.session.Due(), n.cache.Due(), n.heat.Due())
 }
 
 // Answer implements machine.Machine. A node answers other nodes' repairs and recalls.

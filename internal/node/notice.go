@@ -74,7 +74,6 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.readers.Publish(m)
 	}
 	n.reportHealth()
-	n.relay.Age()
 	n.upkeep.Age()
 	n.appeals.ForgetRates()
 	n.appeals.Sealed()
@@ -163,6 +162,5 @@ func (n *Node) onHearsay(confirmed []*wire.Notice) {
 	n.advanceTouched()
 	n.log.AddEpoch()
 	n.readers.PublishHearsay(confirmed)
-	n.relay.Age()
 	n.upkeep.Age()
 }

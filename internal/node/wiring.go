@@ -48,7 +48,7 @@ func (n *Node) connectStorage() {
 		Self: n.config.Self, Settings: n.config.Settings, Env: n.env, Host: recoveryHost{n}, Index: n.store,
 		Cuts: n.reads.Cuts, Scarce: n.reads.Scarce, Counts: &n.recovered,
 		Builder: &recovery.Builder{
-			Self: n.config.Self, Env: n.env, Keys: n.config.Keys, Store: n.store, Relay: n.relay, Asides: n.asides,
+			Self: n.config.Self, Env: n.env, Keys: n.config.Keys, Store: n.store, CopyBytes: n.shares.Relay, Asides: n.asides,
 			LastResort: n.config.LastResort, OldestKeptID: n.ids.OldestKept, SkippedIDs: n.ids.StoreSkipped,
 		},
 	})

@@ -266,7 +266,7 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		if slices.Contains(s.queue[:s.next], n) || s.waitingFor(n) >= 0 || s.passesOver(n) {
 			continue
 		}
-		ready, at := s.Subject.Readiness(n), int64(remote.Now())
+		ready, at := n, int64(remote.Now())
 		if s.next > 0 && !ready.IsDue(at) {
 			s.transient = true
 			continue
@@ -450,7 +450,7 @@ func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 		s.asker.Retries.Answered(1, remote.Now())
 	}
 	if s.OfShard {
-		s.Subject.Readiness(r.From).Answered()
+		r.From.Answered()
 		r.From.NoteReplica(true)
 		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.From) {
 			s.asker.Shards.Doubt() // The map did not lead to it.
@@ -510,12 +510,11 @@ func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
 	case !refused:
 		n.NoteAway()
 		s.transient = true
-	case code == httpwire.NotHeld && !s.Subject.Readiness(n).Copying():
+	case code == httpwire.NotHeld && !n.Copying():
 		s.asker.Shards.Refresh(n)
 		s.transient = true
-	case code == httpwire.Recovering, code == httpwire.NotHeld: // A new mirror says that until its first epoch.
-		ready := s.Subject.Readiness(n)
-		if ready.NoteCopying(); code == httpwire.Recovering && ready == &n.Readiness && !n.IsFront() {
+	case code == httpwire.Recovering, code == httpwire.NotHeld: // The second from a node that has said the first.
+		if n.NoteCopying(); code == httpwire.Recovering && !n.IsFront() {
 			n.NoteReplica(false)
 		}
 		s.transient = true

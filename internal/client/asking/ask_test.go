@@ -30,11 +30,12 @@ func TestRunningOutOfTimeIsAnError(t *testing.T) {
 	}
 }
 
-// A new mirror knows the shard map long before it has the shard.
-func TestOnlyAnAnswerAboutAShardEndsAMirrorsCopying(t *testing.T) {
+// A node that starts knows the shard map long before it has the shard.
+func TestOnlyAnAnswerAboutAShardEndsANodesRecovery(t *testing.T) {
 	for _, ofShard := range []bool{false, true} {
 		c, n := New(Config{Lifetime: t.Context(), Timeout: time.Minute}), new(remote.Node)
-		n.ExpectCopying()
+		n.NoteCopying()
+		time.Sleep(time.Second)
 		n.MayAsk(int64(remote.Now() + 1))
 		err := Ask[int]{
 			Pace: newPace(firstLatency, MaxHedgeDelay), Only: n, OfShard: ofShard,

@@ -63,7 +63,7 @@ func (u *unattended[T]) onReply(r remote.Reply[T]) {
 		u.replies <- r
 		return
 	}
-	u.Subject.Readiness(r.From).Answered()
+	r.From.Answered()
 	r.From.NoteReplica(true)
 	u.Pace.observe(remote.Now() - u.waiting[0].askedAt())
 	u.permit.leave(u.ctx, nil)

@@ -10,7 +10,7 @@ const copyingShun = 150 * time.Millisecond
 
 // A Readiness is what the client has learned of whether a node can answer. The zero value says that it can.
 type Readiness struct {
-	copyingUntil atomic.Int64 // unless zero, it is a new mirror or said that a replica is not ready
+	copyingUntil atomic.Int64 // unless zero, it has said that a replica is not ready
 	probed       atomic.Bool  // and has been asked again since
 }
 
@@ -18,7 +18,7 @@ type Readiness struct {
 func (r *Readiness) Copying() bool { return r.copyingUntil.Load() != 0 }
 
 // MayAsk reports whether a read should be put to the node. Refusing a share of a
-// hot shard's reads would leave a new mirror no time to copy it, so only one read
+// hot shard's reads would leave it no time to recover, so only one read
 // at a time finds out whether it is ready, and the caller must then ask.
 func (r *Readiness) MayAsk(at int64) bool {
 	until := r.copyingUntil.Load()
@@ -38,9 +38,6 @@ func (r *Readiness) Answered() {
 		r.copyingUntil.Store(0)
 	}
 }
-
-// ExpectCopying notes that the node is a new mirror.
-func (r *Readiness) ExpectCopying() { r.copyingUntil.CompareAndSwap(0, int64(Now())) }
 
 // NoteCopying notes that the node has said that a replica is not ready.
 func (r *Readiness) NoteCopying() {

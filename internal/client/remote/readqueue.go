@@ -29,8 +29,8 @@ const (
 	maxUnbatchedRequests = maxConnsPerNode * 3 / 8
 
 	// A shard that turns hot has many readers. If each opened all its connections at
-	// once, the holders would have no time left to be copied, and what has been sent
-	// cannot be moved to a mirror. So a node gets minWindow requests for the latest epoch
+	// once, the holders would have no time left to supply its caches, and what has been sent
+	// cannot be moved to a cache. So a node gets minWindow requests for the latest epoch
 	// at a time, and more only while replies take less than twice the quickest plus windowSlack.
 	minWindow   = 3
 	windowSlack = 50 * time.Millisecond

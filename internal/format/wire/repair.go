@@ -72,7 +72,6 @@ type RepairRequest struct {
 	Skip    uint32
 	Pages   []uint32      // with RecordsPart: indexes into the page list
 	Records []page.Record // with ValuesPart and AnyValuesPart
-	From    Peer          // with WholePart: unless zero, the holder whose reply is to be passed on
 	Since   uint64        // with ChangesPart: the last batch that the asker has
 	// Patient says that no reader or writer waits for the reply.
 	Patient bool
@@ -89,7 +88,6 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Uint(c, &r.Skip)
 	codec.Each(c, &r.Pages, codec.Uint[uint32])
 	codec.Each(c, &r.Records, walkRecord)
-	codec.Uint(c, &r.From)
 	codec.Uint(c, &r.Since)
 	c.Bool(&r.Patient)
 	r.Page.Walk(c)

@@ -6,6 +6,7 @@ package heat
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -64,9 +65,11 @@ type Gauge struct {
 	// The writes that came in batches, in this epoch and the last. They come in bursts.
 	followed, followedBefore uint64
 
-	held       bool // reads were held back before the last pulse
-	overrun    []uint32
-	quietUntil time.Duration // when an overrun may next be logged
+	held           bool // reads were held back before the last pulse
+	overrun        []uint32
+	looksLeft      int // at a surge
+	lookAt, heedAt time.Duration
+	quietUntil     time.Duration // when an overrun may next be logged
 }
 
 // New returns the Gauge of a node that nobody has read.
@@ -96,14 +99,46 @@ func (h *Gauge) TakeEpoch() (reads map[uint32]uint64) {
 	return reads
 }
 
-// Pulse reports the shards that have been hot for two pulses in a row.
-// It is given the writes that the node has taken in all, and reports whether it was time to measure.
+// A surge is measured at once, and then surgeLooks times more, surgeGap apart. The next is heeded after surgeRest.
+const surgeLooks, surgeGap, surgeRest = 2, 80 * time.Millisecond, time.Second
+
+// Surge tells that some shard has begun to be read much. Pulses may be seconds apart.
+func (h *Gauge) Surge() {
+	if now := h.env.Now(); now >= h.heedAt {
+		h.heedAt, h.looksLeft, h.lookAt = now+surgeRest, 1+surgeLooks, now
+	}
+}
+
+// Due returns when Tick is next needed.
+func (h *Gauge) Due() time.Duration {
+	if h.looksLeft == 0 {
+		return math.MaxInt64
+	}
+	return h.lookAt
+}
+
+// Tick measures a surge. It is given the writes that the node has taken in all.
+func (h *Gauge) Tick(taken uint64) {
+	if now := h.env.Now(); now >= h.Due() {
+		if h.looksLeft, h.lookAt = h.looksLeft-1, now+surgeGap; now > h.at {
+			h.measure(taken)
+		}
+	}
+}
+
+// Pulse is given the same, and reports whether it was time to measure.
 func (h *Gauge) Pulse(taken uint64) (measured bool) {
+	// An early pulse may fall between two bursts of reads, and would take the flood to be over.
+	if measured = h.env.Now()-h.at >= peers.PulseInterval-peers.MaxPulseShift; measured {
+		h.measure(taken)
+	}
+	return measured
+}
+
+// measure reports the shards that have been hot twice in a row, or once while a surge is measured.
+func (h *Gauge) measure(taken uint64) {
 	now := h.env.Now()
 	elapsed := now - h.at
-	if elapsed < peers.PulseInterval-peers.MaxPulseShift {
-		return false // An early pulse may fall between two bursts of reads, and would take the flood to be over.
-	}
 	counts := h.reads.TakeReadCounts(elapsed)
 	if h.epoch == nil {
 		h.epoch = map[uint32]uint64{}
@@ -136,10 +171,10 @@ func (h *Gauge) Pulse(taken uint64) (measured bool) {
 		if job := h.reads.Warm(number); job != nil {
 			h.env.Go(machine.Upkeep, job, nil)
 		}
-		if last == 0 {
+		if last == 0 && (h.looksLeft == surgeLooks || now >= h.heedAt) {
 			continue
 		}
-		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), BusyPercent: uint8(100 * busy)}
+		report := wire.Heat{Shard: number, ReadsPerSecond: uint32(max(rate, (rate+last)/2)), BusyPercent: uint8(100 * busy)}
 		if report.Overrun = overrun && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, number)
 		}
@@ -152,7 +187,6 @@ func (h *Gauge) Pulse(taken uint64) (measured bool) {
 	h.fillValues()
 	h.at, h.taken, h.rates = now, taken, rates
 	h.reads.KeepHot(h.held && len(h.overrun) > 0)
-	return true
 }
 
 // From aheadReads a second, a shard's readers ask for most of its slots within 100 ms.

@@ -41,3 +41,22 @@ func TestAShardOverrunsANodeOnlyIfItsReadsAreMostOfTheWork(t *testing.T) {
 		t.Error("a pulse that came at once was measured")
 	}
 }
+
+func TestASurgeIsReportedWithoutWaitingForPulses(t *testing.T) {
+	n := nodetest.New(t)
+	n.Serve(nodetest.State(0, 2))
+	h := New(Config{Env: n.Env, Session: n.Session, Shards: n.Shards, Reads: new(hotReads), Crowded: func() (_, _ bool) { return false, true }})
+	n.Time += time.Hour
+	began := n.Time
+	for h.Surge(); !h.Overrun() && h.Due() < began+time.Hour; h.Tick(0) {
+		n.Time = h.Due()
+	}
+	if took := n.Time - began; !h.Overrun() || took != surgeGap {
+		t.Errorf("after %v overrun is %v, want true after %v", took, h.Overrun(), surgeGap)
+	}
+	n.Time = h.Due()
+	h.Tick(0)
+	if h.Surge(); h.Due() < began+time.Hour {
+		t.Error("another surge was heeded at once")
+	}
+}

@@ -21,11 +21,26 @@ const (
 type heat struct {
 	extraBytes atomic.Int64 // as given to Stretch
 	filling    atomic.Bool
+	surging    atomic.Bool // Config.Surging has been called since TakeReadCounts
 
 	kept bool
 }
 
 func (h *holding) isHot() bool { return h != nil && h.warmth.Load() != nil }
+
+// The rate of a shard's reads is looked at after each lapReads.
+const lapReads = 32
+
+// countRead counts a read of h, unless that is nil. A flood does not wait for the next TakeReadCounts to be noticed.
+func (s *Service) countRead(h *holding) {
+	if h == nil || h.reads.Add(1)%lapReads != 0 || h.isHot() || s.cfg.Surging == nil {
+		return
+	}
+	now := s.cfg.Uptime()
+	if lap := now - time.Duration(h.lapAt.Swap(int64(now))); lap < lapReads*time.Second/hotReadsPerSecond && !s.heat.surging.Swap(true) {
+		s.cfg.Surging()
+	}
+}
 
 // Stretch lets the cache of pages take extraBytes beyond its share while a shard is hot.
 // That shard's pages are needed for each epoch that is read, and most change in every one.
@@ -39,6 +54,7 @@ func (s *Service) Hot(shard uint32) bool {
 // TakeReadCounts returns, for each shard that was read, how many reads it has had
 // in the time since the last call, and decides which are hot. Calls must not overlap.
 func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
+	s.heat.surging.Store(false)
 	holdings, counts, all := s.view.Load().holdings, map[uint32]uint64{}, uint64(0)
 	for _, h := range holdings {
 		if total := h.reads.Load(); total > h.reported {

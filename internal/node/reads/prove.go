@@ -139,7 +139,7 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 			l.Found, l.Err = proving.Found{}, s.failedWithin(b.waits, w.source, l.Key, w.err)
 		}
 		if !isPutOff(l.Err) {
-			w.holding.countRead()
+			s.countRead(w.holding)
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	src.holding.countRead()
+	s.countRead(src.holding)
 	queue := s.lines.lineOf(src.holding)
 	if q.Limit > proving.MaxShortRange {
 		queue = s.lines.slow

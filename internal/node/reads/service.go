@@ -65,6 +65,8 @@ type Config struct {
 	// Checked, unless nil, is told that an epoch's top openings have had their check, and so are being served. Its error is
 	// of openings that failed, which readers then get from a sealer, or of terms that failed, which they derive.
 	Checked func(epoch uint64, err error)
+	// Surging, unless nil, is told that a shard which is not hot is being read as if it were.
+	Surging func()
 	// PinFailed, unless nil, is told that the store did not give a version of a pinned epoch.
 	PinFailed func(shard uint32, seq uint64)
 	// Now returns the time, of which only differences matter.

@@ -115,18 +115,12 @@ type holding struct {
 	keepsPagesUntil atomic.Uint64
 
 	reads       atomic.Uint64          // ever
+	lapAt       atomic.Int64           // when those last were a multiple of lapReads
 	reported    uint64                 // reads at the last TakeReadCounts
 	warmth      atomic.Pointer[warmth] // nil unless the shard is hot
 	filledPages int                    // so many have had their values cached by Fill since the node came to lead the shard
 	warming     atomic.Bool
 	opening     atomic.Bool // a job of OpenAhead's is under way
-}
-
-// countRead counts a read of h, unless that is nil.
-func (h *holding) countRead() {
-	if h != nil {
-		h.reads.Add(1)
-	}
 }
 
 type holders struct {

@@ -10,9 +10,6 @@ import (
 
 // Answer serves a piece of another node's repair, in its turn. It runs off the loop.
 func (m *Manager) Answer(r *wire.RepairRequest) (reply wire.Message, err error) {
-	if r.From != 0 {
-		return m.builder.Relay.Fetch(*r)()
-	}
 	m.builder.Env.Do(machine.UpkeepUnless(!r.Patient), func() { reply, err = m.Unreplayed.Serve(m.builder.Store, r) })
 	if failure, ok := errors.AsType[*wire.Failure](err); ok && failure.Code == wire.NotHeld && !r.Part.ByContent() {
 		m.env.Post(func() { m.DoubtPin(r.Shard, r.Seq) })

@@ -21,8 +21,9 @@ type Builder struct {
 	Env    machine.Env
 	Keys   *setup.Folder
 	Store  *store.Store
-	Relay  *repair.Relay
 	Asides *repair.Asides
+	// CopyBytes bounds the whole pages that are on their way.
+	CopyBytes int64
 	// LastResort, unless nil, is asked for a shard that no peer supplied.
 	// It calls run with any source that it has, and reports whether that succeeded.
 	LastResort func(shard *wire.ShardState, run func(repair.Call) error) bool
@@ -307,11 +308,11 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 
 // supply returns where a replica that has nothing of its shard gets whole pages,
 // and nil for any other.
-func (b *Builder) supply(a *attempt, source wire.Peer) repair.Supply {
+func (b *Builder) supply(a *attempt, source wire.Peer) *repair.Supply {
 	if !a.empty {
 		return nil
 	}
-	return b.Relay.Supply(b.Self, []wire.Peer{source}, nil)
+	return &repair.Supply{Ask: func(r *wire.RepairRequest) repair.Pending { return b.Env.Begin(source, r) }, MemoryBytes: b.CopyBytes}
 }
 
 // fetchKey gives a its slice of the opening key, which may mean waiting for a peer.

@@ -47,7 +47,7 @@ type Target struct {
 	Note func() []byte
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a
 	// replica that has nothing of the shard.
-	Supply Supply
+	Supply *Supply
 	// Beside is how many other repairs the node makes meanwhile.
 	Beside int
 	// Patient, unless nil, says whether the peers may now send whole pages when they have time for it.
@@ -57,8 +57,6 @@ type Target struct {
 	// Fits, unless nil, may end the repair with an error. It is given the checked version before any
 	// record is fetched, and again with the size of a large page for as long as more of that comes.
 	Fits func(v *store.Version, pageBytes int64) error
-	// Reached, unless nil, is told the name of each stage as it ends.
-	Reached func(stage string)
 }
 
 // A Call sends one request to the peer and waits for the reply. It may pause, to
@@ -70,9 +68,6 @@ type Call = func(wire.Message) (wire.Message, error)
 // the sealed commitment. After an error the shard is where it was, and another
 // Run, toward any later cut and with any peer, reuses what this one fetched.
 func Run(s *store.Store, t Target, check func(commitment.Vector) error, call Call) (*store.Version, error) {
-	if t.Reached == nil {
-		t.Reached = func(string) {}
-	}
 	if t.InTurn == nil {
 		t.InTurn = func(piece func()) { piece() }
 	}
@@ -105,13 +100,9 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	if err != nil {
 		return nil, err
 	}
-	t.Reached("list")
 	v, err := s.Describe(t.Shard, t.Seq, t.Lo, t.Hi, list)
 	if err != nil {
 		return nil, err
-	}
-	if t.Supply != nil {
-		t.Supply.Expect(r.chunkRequest(0), (len(list)+chunkPages-1)/chunkPages)
 	}
 	if err := check(v.Values()); err != nil {
 		return nil, err
@@ -119,7 +110,6 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	if err := t.Fits(v, 0); err != nil {
 		return nil, err
 	}
-	t.Reached("check")
 	begin := s.Rebuild
 	if t.Past {
 		begin = s.Backfill
@@ -141,7 +131,6 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 		if err := r.rebuild.EndPages(); err != nil {
 			return nil, err
 		}
-		t.Reached("pages")
 	}
 	for len(pages) > 0 {
 		records, err := r.fetchRecords(v, pages[:min(len(pages), maxPagesAsked)])
@@ -162,8 +151,6 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	if t.Note != nil {
 		note = t.Note()
 	}
-	t.Reached("rest")
-	defer t.Reached("finish")
 	return r.rebuild.Finish(t.Epoch, t.Meta, note)
 }
 

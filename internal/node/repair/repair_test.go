@@ -110,7 +110,7 @@ func (n node) peer(tamper func(wire.Message) error) Call {
 
 func (n node) repair(sealed *store.Version, call Call) error { return n.repairWith(sealed, nil, call) }
 
-func (n node) repairWith(sealed *store.Version, supply Supply, call Call) error {
+func (n node) repairWith(sealed *store.Version, supply *Supply, call Call) error {
 	t := Target{Supply: supply, Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq(), Meta: []byte("repaired")}
 	t.Lo, t.Hi = sealed.Range()
 	_, err := Run(n.Store, t, func(values commitment.Vector) error {
@@ -427,7 +427,7 @@ func BenchmarkWipe(b *testing.B) {
 	s.source = open()
 	sealed := s.source.seal(0, puts(0, 0, records, strings.Repeat("v", 200)))
 	s.source.tidy()
-	for name, supply := range map[string]Supply{"rounds": nil, "whole": s.relays[sharers[0]].Supply(sharers[0], holders, nil)} {
+	for name, supply := range map[string]*Supply{"rounds": nil, "whole": s.supply()} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				n := open()

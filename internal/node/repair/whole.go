@@ -12,11 +12,12 @@ import (
 // of a shard. What it leaves out, the three rounds of Run fetch afterwards.
 
 const (
-	// chunkPages is how many pages one request asks for. It is the same for every
-	// replica, so that a Relay can give one reply to many.
+	// chunkPages is how many pages one request asks for.
 	chunkPages = 32
 	// ChunkBytes bounds one reply.
 	ChunkBytes = 5 << 18
+	// maxWindow bounds the requests that one repair has under way.
+	maxWindow = 16
 	// maxChunkTries is how often a chunk is asked for.
 	maxChunkTries = 4
 )
@@ -25,15 +26,11 @@ const (
 type Pending = func() (wire.Message, error)
 
 // A Supply gives chunks of whole pages.
-type Supply interface {
-	// Expect is told early that chunks like first will be asked for, and how many there are.
-	Expect(first wire.RepairRequest, chunks int)
-	// Order returns chunks, which ascend, in the order to ask for them.
-	Order(chunks []uint32) []uint32
-	// Ask begins the request for a chunk, which has failed so many times before.
-	Ask(request wire.RepairRequest, failures int) Pending
-	// Window returns how many requests may be under way.
-	Window() int
+type Supply struct {
+	// Ask sends the request for a chunk, without waiting.
+	Ask func(request *wire.RepairRequest) Pending
+	// MemoryBytes bounds the replies that are under way.
+	MemoryBytes int64
 }
 
 // serveWhole returns the first pages of a chunk, as many as fit.
@@ -58,14 +55,14 @@ func (r *run) chunkRequest(chunk uint32) wire.RepairRequest {
 }
 
 // copyWhole fetches the given pages from supply, and returns those that it did not get.
-func (r *run) copyWhole(supply Supply, pages []uint32) (left []uint32) {
+func (r *run) copyWhole(supply *Supply, pages []uint32) (left []uint32) {
 	type request struct {
 		chunk    uint32
 		failures int
 		reply    Pending
 	}
 	ask := func(chunk uint32, failures int) request {
-		return request{chunk, failures, supply.Ask(r.chunkRequest(chunk), failures)}
+		return request{chunk, failures, supply.Ask(new(r.chunkRequest(chunk)))}
 	}
 	wanted := map[uint32][]uint32{}
 	var chunks []uint32
@@ -74,8 +71,9 @@ func (r *run) copyWhole(supply Supply, pages []uint32) (left []uint32) {
 	}
 	var underWay []request
 	// The node's repairs share one window. More would only fill the peers' memory and queues.
-	window := max(min(2, supply.Window()), supply.Window()/(1+r.target.Beside))
-	for chunks = supply.Order(slices.Compact(chunks)); len(chunks)+len(underWay) > 0; {
+	most := int(min(maxWindow, max(1, supply.MemoryBytes/ChunkBytes)))
+	window := max(min(2, most), most/(1+r.target.Beside))
+	for chunks = slices.Compact(chunks); len(chunks)+len(underWay) > 0; {
 		for ; len(chunks) > 0 && len(underWay) < window; chunks = chunks[1:] {
 			underWay = append(underWay, ask(chunks[0], 0))
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,75 +15,48 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
-// A swarm is one source, which stands for the holders 1 to 3, and the relays of
-// the sharers 4 to 6.
+// A swarm is a source, and what it has done to give whole pages.
 type swarm struct {
 	source node
-	relays map[wire.Peer]*Relay
-	tamper map[wire.Peer]func(wire.Message) error // with each peer's replies
-	now    time.Duration
-	chunks int // that the holders have sent
+	tamper func(wire.Message) error // with each of those replies, unless nil
+	chunks int
 }
 
-var holders, sharers = []wire.Peer{1, 2, 3}, []wire.Peer{4, 5, 6}
+func newSwarm(t testing.TB) *swarm { return &swarm{source: newNode(t, nil)} }
 
-func newSwarm(t testing.TB) *swarm {
-	s := &swarm{source: newNode(t, nil), relays: map[wire.Peer]*Relay{}, tamper: map[wire.Peer]func(wire.Message) error{}}
-	for _, p := range sharers {
-		s.relays[p] = NewRelay(s.begin, func() time.Duration { return s.now }, 4*ChunkBytes)
-	}
-	return s
-}
+func (s *swarm) supply() *Supply { return &Supply{Ask: s.begin, MemoryBytes: 4 * ChunkBytes} }
 
-func (s *swarm) begin(to wire.Peer, m wire.Message) Pending {
-	var reply wire.Message
-	var err error
-	if relay := s.relays[to]; relay != nil {
-		reply, err = relay.Fetch(*m.(*wire.RepairRequest))()
-	} else {
-		s.chunks++
-		reply, err = s.source.peer(nil)(m)
-	}
-	if tamper := s.tamper[to]; tamper != nil && err == nil {
+func (s *swarm) begin(r *wire.RepairRequest) Pending {
+	s.chunks++
+	reply, err := s.source.peer(nil)(r)
+	if s.tamper != nil && err == nil {
 		reply, _ = wire.Decode(wire.Append(nil, reply))
-		err = tamper(reply)
+		err = s.tamper(reply)
 	}
 	return func() (wire.Message, error) { return reply, err }
 }
 
-// copyTo has a sharer copy sealed, and returns how many values it had to ask for by name.
-func (s *swarm) copyTo(self wire.Peer, sealed *store.Version) (named int) {
+// copy has a new node copy sealed, and returns how many values it had to ask for by name.
+func (s *swarm) copy(sealed *store.Version) (named int) {
 	n := newNode(s.source.TB, nil)
-	must(n, n.repairWith(sealed, s.relays[self].Supply(self, holders, sharers), s.source.peer(countValues(&named))))
+	must(n, n.repairWith(sealed, s.supply(), s.source.peer(countValues(&named))))
 	n.holds(sealed, s.source.contents(sealed))
 	return named
 }
 
-func TestHoldersSendOneCopyToAllSharers(t *testing.T) {
+func TestACopyAsksForEachChunkOnce(t *testing.T) {
 	s := newSwarm(t)
 	sealed := s.source.seal(0, puts(0, 0, 900, "value"))
 	chunks := (sealed.SlotsUsed() + chunkPages - 1) / chunkPages
-	s.tamper[holders[2]] = func(wire.Message) error {
-		t.Error("the last holder was asked, though the others answer")
-		return nil
-	}
-	for _, p := range sharers {
-		if named := s.copyTo(p, sealed); named > 0 || s.chunks != chunks || chunks < 2 {
-			t.Errorf("%v: the holders sent %d chunks and %d values, want the shard's %d chunks", p, s.chunks, named, chunks)
-		}
-	}
-	s.now += relayMemory + 1
-	for p, relay := range s.relays {
-		if relay.Age(); len(relay.kept) > 0 {
-			t.Errorf("%v keeps %d old replies", p, len(relay.kept))
-		}
+	if named := s.copy(sealed); named > 0 || s.chunks != chunks || chunks < 2 {
+		t.Errorf("the holder sent %d chunks and %d values, want the shard's %d chunks", s.chunks, named, chunks)
 	}
 }
 
 func TestPagesTooLargeForAChunkComeInRounds(t *testing.T) {
 	s := newSwarm(t)
 	sealed := s.source.seal(0, puts(0, 0, 200, "small"), puts(0, 200, 203, strings.Repeat("v", wire.MaxValueBytes)))
-	if named := s.copyTo(sharers[0], sealed); named < 3 || named > 32 {
+	if named := s.copy(sealed); named < 3 || named > 32 {
 		t.Errorf("%d values were asked for by name, want those of the pages with large ones", named)
 	}
 }
@@ -96,27 +68,30 @@ func TestACopySurvivesBadPeers(t *testing.T) {
 		"wrong value": on(func(m whole) { m.Data[len(m.Data)-1]++ }),
 		"cut short":   on(func(m whole) { m.Data = m.Data[:len(m.Data)/2] }),
 	} {
-		for _, bad := range [][]wire.Peer{holders[:1], holders[:2], sharers[:1], holders} {
+		for _, always := range []bool{false, true} {
 			s := newSwarm(t)
 			sealed := s.source.seal(0, puts(0, 0, 900, "value"))
-			for _, p := range bad {
-				s.tamper[p] = fault
+			s.tamper = func(m wire.Message) error {
+				if always || s.chunks <= 2 {
+					return fault(m)
+				}
+				return nil
 			}
-			if named := s.copyTo(sharers[2], sealed); (named > 0) != (len(bad) == len(holders)) {
-				t.Errorf("%v %s: %d values were asked for by name, want some only if no holder gives chunks", bad, name, named)
+			if named := s.copy(sealed); named > 0 != always {
+				t.Errorf("%s, always %v: %d values were asked for by name, want some only if no chunk is good", name, always, named)
 			}
 		}
 	}
 }
 
-// Whatever a sharer writes over its chunks, a copy ends with the sealed records.
+// Whatever a holder writes over its chunks, a copy ends with the sealed records.
 func FuzzChunks(f *testing.F) {
 	f.Add(uint16(0), []byte{1})
 	f.Add(uint16(9), []byte{200, 200})
 	f.Fuzz(func(t *testing.T, at uint16, patch []byte) {
 		s := newSwarm(t)
-		s.tamper[sharers[0]] = on(func(m *wire.RepairWhole) { copy(m.Data[int(at)%len(m.Data):], patch) })
-		s.copyTo(sharers[1], s.source.seal(0, puts(0, 0, 40, "v")))
+		s.tamper = on(func(m *wire.RepairWhole) { copy(m.Data[int(at)%len(m.Data):], patch) })
+		s.copy(s.source.seal(0, puts(0, 0, 40, "v")))
 	})
 }
 
@@ -125,7 +100,7 @@ func TestACopyReplacesWhatAnAbandonedOneLeft(t *testing.T) {
 	s, n := newSwarm(t), newNode(t, nil)
 	first := s.source.seal(0, puts(0, 0, 900, "old"))
 	answered := 0
-	s.tamper[1] = func(wire.Message) error {
+	s.tamper = func(wire.Message) error {
 		if answered++; answered > 1 {
 			return errors.New("no answer")
 		}
@@ -135,35 +110,33 @@ func TestACopyReplacesWhatAnAbandonedOneLeft(t *testing.T) {
 		_, err := wire.As[*wire.RepairPages](m, nil)
 		return err
 	})
-	if n.repairWith(first, s.relays[4].Supply(4, holders[:1], nil), onlyLists) == nil {
+	if n.repairWith(first, s.supply(), onlyLists) == nil {
 		t.Fatal("a copy of one chunk succeeded")
 	}
+	s.tamper = nil
 	sealed := s.source.seal(0, puts(0, 0, 900, "new"), puts(0, 3, 6, ""))
-	must(t, n.repairWith(sealed, s.relays[4].Supply(4, holders[1:], nil), onlyLists))
+	must(t, n.repairWith(sealed, s.supply(), onlyLists))
 	n.restart().holds(sealed, s.source.contents(sealed))
 }
 
-// An interrupted is a Supply that calls before as each reply is taken.
-type interrupted struct {
-	Supply
-	before func()
-}
-
-func (s interrupted) Ask(request wire.RepairRequest, failures int) Pending {
-	reply := s.Supply.Ask(request, failures)
-	return func() (wire.Message, error) {
-		s.before()
-		return reply()
-	}
+// interrupted returns a Supply that calls before as each reply is taken.
+func interrupted(s *Supply, before func()) *Supply {
+	return &Supply{MemoryBytes: s.MemoryBytes, Ask: func(r *wire.RepairRequest) Pending {
+		reply := s.Ask(r)
+		return func() (wire.Message, error) {
+			before()
+			return reply()
+		}
+	}}
 }
 
 func TestACopyNoticesWhatACompactionLostOfIt(t *testing.T) {
 	s, n := newSwarm(t), newNodeOf(t, nil, []int{8, 8}, 16, 32<<10)
 	sealed, replies := s.source.seal(0, puts(0, 0, 900, "value")), 0
-	supply := s.relays[4].Supply(4, holders[:1], nil)
+	supply := s.supply()
 	// A shard that has any row takes its pages through the log, and so through compactions.
 	must(t, n.Restore(0, nil, []rows.Change{{Record: page.Record{Key: []byte{1}}, Seq: 1, Deleted: true}}))
-	err := n.repairWith(sealed, interrupted{supply, func() {
+	err := n.repairWith(sealed, interrupted(supply, func() {
 		if replies++; replies != 2 {
 			return
 		}
@@ -176,7 +149,7 @@ func TestACopyNoticesWhatACompactionLostOfIt(t *testing.T) {
 		must(t, err)
 		_, err = f.WriteAt(make([]byte, 64), 100)
 		must(t, errors.Join(err, f.Close()))
-	}}, s.source.peer(nil))
+	}), s.source.peer(nil))
 	if !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("a copy that lost a block of its first chunk gave %v, want %v", err, store.ErrDamaged)
 	}
@@ -191,8 +164,8 @@ func TestACopyIsWrittenOnceAndSurvivesACrashAtEachReply(t *testing.T) {
 	want := s.source.contents(sealed)
 	var crashes []*vfs.MemFS
 	crash := func() { crashes = append(crashes, n.fs.CrashClone(vfs.CrashCloneCfg{})) }
-	supply := s.relays[5].Supply(5, holders, sharers)
-	must(t, n.repairWith(sealed, interrupted{supply, crash}, s.source.peer(func(wire.Message) error { crash(); return nil })))
+	supply := s.supply()
+	must(t, n.repairWith(sealed, interrupted(supply, crash), s.source.peer(func(wire.Message) error { crash(); return nil })))
 	n.holds(sealed, want)
 	for _, fs := range crashes {
 		n := newNode(t, fs)
@@ -207,36 +180,23 @@ func TestACopyIsWrittenOnceAndSurvivesACrashAtEachReply(t *testing.T) {
 	}
 }
 
-// A counted is a Supply that notes the most requests that were under way.
-type counted struct {
-	Supply
-	underWay, most *int
-}
-
-func (counted) Window() int { return maxWindow }
-
-func (s counted) Ask(request wire.RepairRequest, failures int) Pending {
-	reply := s.Supply.Ask(request, failures)
-	*s.underWay++
-	*s.most = max(*s.most, *s.underWay)
-	return func() (wire.Message, error) {
-		*s.underWay--
-		return reply()
-	}
-}
-
 func TestRepairsShareOneWindow(t *testing.T) {
 	open := func() node { return newNodeOf(t, nil, []int{32, 32}, 2, 1<<20) }
 	s := newSwarm(t)
 	s.source = open()
 	sealed := s.source.seal(0, puts(0, 0, 1500, "v"))
 	for beside, want := range map[int]int{0: maxWindow, 3: maxWindow / 4, 100: 2} {
-		supply := counted{s.relays[4].Supply(4, holders, nil), new(int), new(int)}
+		underWay, most := 0, 0
+		supply := interrupted(&Supply{MemoryBytes: 1 << 30, Ask: func(r *wire.RepairRequest) Pending {
+			underWay++
+			most = max(most, underWay)
+			return s.begin(r)
+		}}, func() { underWay-- })
 		target := Target{Supply: supply, Beside: beside, Seq: sealed.Seq()}
 		target.Lo, target.Hi = sealed.Range()
 		_, err := Run(open().Store, target, func(commitment.Vector) error { return nil }, s.source.peer(nil))
-		if must(t, err); *supply.most != want {
-			t.Errorf("beside %d others it had %d requests under way, want %d", beside, *supply.most, want)
+		if must(t, err); most != want {
+			t.Errorf("beside %d others it had %d requests under way, want %d", beside, most, want)
 		}
 	}
 }
@@ -244,7 +204,7 @@ func TestRepairsShareOneWindow(t *testing.T) {
 func TestEveryPieceOfACopyTakesATurn(t *testing.T) {
 	s := newSwarm(t)
 	sealed, pieces := s.source.seal(0, puts(0, 0, 900, "value")), 0
-	target := Target{Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq(), Supply: s.relays[4].Supply(4, holders, sharers), InTurn: func(piece func()) { pieces++; piece() }}
+	target := Target{Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq(), Supply: s.supply(), InTurn: func(piece func()) { pieces++; piece() }}
 	target.Lo, target.Hi = sealed.Range()
 	_, err := Run(newNode(t, nil).Store, target, func(commitment.Vector) error { return nil }, s.source.peer(nil))
 	if err != nil || pieces == 0 || pieces != s.chunks {
