@@ -11,7 +11,7 @@ set -euo pipefail
 program=$(realpath "$1")
 shift
 : "${PORT:=7400}" "${NODES:=12}" "${FIRST_CORE:=0}" "${LOAD_CORES:=12}" "${SHARDS:=48}" "${RECORDS:=200000}" "${RATE:=10000}"
-: "${HOT_RECORDS:=366000}" "${DURATION_S:=16}" "${NODE_CORES:=$NODES}" "${MEMORY:=2GiB}"
+: "${HOT_RECORDS:=366000}" "${DURATION_S:=16}" "${NODE_CORES:=$NODES}" "${MEMORY:=2GiB}" "${STEP_MS:=250}"
 last_core=$((FIRST_CORE + NODE_CORES + LOAD_CORES - 1))
 load_cores=$((FIRST_CORE + NODE_CORES))-$last_core work=$(mktemp -d) nodes=()
 stop() {
@@ -66,13 +66,14 @@ for case in "$@"; do
 	kill | slow | primary) trouble "${case#*:}" & ;;
 	esac
 	"${steady[@]}" --round $round --rate "$RATE" --start-at $((begin - 2)) --duration $((DURATION_S + 2))s --interval 2s >"$work/steady" &
-	hot --round 1 --rate "${case%:*}" --start-at $begin --duration "${DURATION_S}s" --interval 500ms "${flags[@]}" >"$work/hot"
+	hot --round 1 --rate "${case%:*}" --start-at $begin --duration "${DURATION_S}s" --interval "${STEP_MS}ms" "${flags[@]}" >"$work/hot"
 	caches=$(route | jq '.mirrors | length')
 	wait $(jobs -p | grep -vx $dev)
-	jq -cs --arg case "$case" --slurpfile steady "$work/steady" --argjson caches "$caches" --argjson halves $((2 * DURATION_S)) \
+	jq -cs --arg case "$case" --slurpfile steady "$work/steady" --argjson caches "$caches" --argjson step "$STEP_MS" --argjson steps $((1000 * DURATION_S / STEP_MS)) \
 		--argjson supplied $(($(total cache_supplied_bytes_total) - supplied)) --argjson fetched $(($(total cache_fetched_bytes_total) - fetched)) '
-		(.[:-1][:$halves] | map(if .reads_per_s == 0 then 100 else .late_reads_percent end)) as $late |
-		{$case, $caches, within_after_s: (([range($halves - 3) | select($late[.:. + 4] | max <= 1)][0] // $halves) / 2),
+		(.[:-1][:$steps] | map(if .reads_per_s == 0 then 100 else .late_reads_percent end)) as $late |
+		{$case, $caches, within_after_ms: (([range($steps) | select($late[.:. + 1000 / $step] | max <= 1)][0] // $steps) * $step),
+			first_thousands: (.[:2000 / $step] | map(.reads_per_s / 1000 | round) | join(" ")),
 			late_percent: ($late | map(round) | join(" "))} +
 		(last | {worst_2s_read_p99_ms, refused, ack_p99_ms, server_cpu_s, wrong_answers: (.wrong_answers + $steady[-1].wrong_answers)}) +
 		{others: ($steady[:-1] | {late_acks_percent: map(.late_acks_percent) | max, late_reads_percent: map(.late_reads_percent) | max}),

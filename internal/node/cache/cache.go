@@ -64,11 +64,13 @@ type Cache struct {
 	round     uint64
 	full      bool
 
-	queue   []*need // that nobody has been asked for
-	asks    []*ask
-	sources map[wire.Peer]*source
-	lastID  uint64
-	due     time.Duration
+	queue     []*need // that nobody has been asked for
+	asks      []*ask
+	unchecked []*reply
+	checking  int // jobs
+	sources   map[wire.Peer]*source
+	lastID    uint64
+	due       time.Duration
 
 	held      []*heldWant
 	supplying int
@@ -166,6 +168,7 @@ func (c *Cache) shardFor(state *wire.ShardState) *Shard {
 	old := c.ShardOf(state.Lo)
 	switch {
 	case old == nil:
+		c.env.Log().Info("caching a hot shard", "shard", s.Shard, "caches", len(s.Caches))
 	case old.Shard == s.Shard && bytes.Equal(old.Hi, s.Hi):
 		s.Reads, s.following = old.Reads, old.following
 		s.staleFences = s.staleFences || !slices.Equal(old.Caches, s.Caches)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -15,27 +16,91 @@ import (
 
 var (
 	errUnasked     = errors.New("it is not what was asked for")
+	errWrongValue  = errors.New("a value does not have its hash")
 	errBadOpenings = errors.New("its pages are not those of the shard's data")
 )
 
 var builders spare.List[builder]
 
-// check returns the pages of a reply for each want, unless anything in it is false. It runs in a job.
-func (c *Cache) check(a *ask, m *wire.SuppliedPages) ([][]*entry, error) {
-	if len(m.Supplies) != len(a.needs) {
-		return nil, errUnasked
+// A reply is on its way through the check.
+type reply struct {
+	*ask
+	supplies []wire.Supply
+
+	entries [][]*entry // for each want
+	slots   []commitment.OpenedSlot
+	err     error
+}
+
+// startCheck has a job check the replies that wait, if there is a core for it. The busier the cache is, the more share a pairing.
+func (c *Cache) startCheck() {
+	if len(c.unchecked) == 0 || c.checking >= c.env.Cores() {
+		return
+	}
+	count := 0
+	for pages := 0; count < len(c.unchecked) && pages < maxFollowedPages; count++ {
+		for _, s := range c.unchecked[count].supplies {
+			pages += len(s.Pages)
+		}
+	}
+	replies := slices.Clone(c.unchecked[:count])
+	c.unchecked, c.checking = slices.Delete(c.unchecked, 0, count), c.checking+1
+	c.env.Go(machine.Vital, func() { c.check(replies) }, func() {
+		for _, r := range replies {
+			if c.forget(r.ask); r.err == nil {
+				r.err = c.take(r)
+			}
+			if r.err != nil {
+				c.caughtLying(r)
+			}
+		}
+		c.checking--
+		c.startCheck()
+		c.pass()
+	})
+}
+
+func (c *Cache) caughtLying(r *reply) {
+	c.counts.lies.Add(1)
+	if src := c.source(r.to); c.env.Now() >= src.liarUntil {
+		c.env.Log().Warn("a node sent a cache what fails its check", "from", r.to, "error", r.err)
+		src.liarUntil = c.env.Now() + liarShun
+	}
+	c.requeue(r.ask, func(int) bool { return true })
+}
+
+// check gives each reply its entries, or an error if anything in it is false.
+func (c *Cache) check(replies []*reply) {
+	var slots []commitment.OpenedSlot
+	for _, r := range replies {
+		if r.err = c.build(r); r.err == nil {
+			slots = append(slots, r.slots...)
+		}
+	}
+	if c.cfg.Checker.CheckSlots(slots, &c.bases) {
+		return
+	}
+	for _, r := range replies {
+		if r.err == nil && !c.cfg.Checker.CheckSlots(r.slots, &c.bases) {
+			r.err = errBadOpenings
+		}
+	}
+}
+
+// build makes a reply's pages, and lists what their openings claim.
+func (c *Cache) build(r *reply) error {
+	if len(r.supplies) != len(r.needs) {
+		return errUnasked
 	}
 	b := builders.Get()
 	defer builders.Put(b)
 	defer func() { clear(b.heads[:cap(b.heads)]); clear(b.values[:cap(b.values)]) }()
-	b.params = c.cfg.Params
-	entries := make([][]*entry, len(a.needs))
-	var slots []commitment.OpenedSlot
+	b.params, r.entries = c.cfg.Params, make([][]*entry, len(r.needs))
 	var data *commitment.Point
-	for i := range m.Supplies {
-		supply, want, base := &m.Supplies[i], &a.message.Wants[i], a.bases[i]
-		if len(supply.Value) > 0 && (want.Kind != wire.WantsValue || sha256.Sum256(supply.Value) != a.needs[i].hash) {
-			return nil, errWrongValue
+	for i := range r.supplies {
+		supply, want, base := &r.supplies[i], &r.message.Wants[i], r.bases[i]
+		if len(supply.Value) > 0 && (want.Kind != wire.WantsValue || sha256.Sum256(supply.Value) != r.needs[i].hash) {
+			return errWrongValue
 		}
 		if !supply.Based {
 			base = nil
@@ -45,26 +110,23 @@ func (c *Cache) check(a *ask, m *wire.SuppliedPages) ([][]*entry, error) {
 		}
 		for k := range supply.Pages {
 			sent := &supply.Pages[k]
-			if want.Kind != wire.WantsPages || !want.Keys.Overlaps(sent.Keys.Lo, sent.Keys.Hi) || len(slots) == maxReplyPages ||
+			if want.Kind != wire.WantsPages || !want.Keys.Overlaps(sent.Keys.Lo, sent.Keys.Hi) || len(r.slots) == maxReplyPages ||
 				k > 0 && (len(sent.Keys.Lo) == 0 || !slices.Equal(sent.Keys.Lo, supply.Pages[k-1].Keys.Hi)) ||
 				int64(sent.Slot) >= int64(c.cfg.Params.Slots()) || int64(want.State.Shard) >= int64(c.cfg.Params.Shards()) {
-				return nil, errUnasked
+				return errUnasked
 			}
 			p, err := b.build(want.State.Shard, sent, base)
 			if err != nil {
-				return nil, err
+				return err
 			}
-			e := &entry{heldPage: p, lower: commitment.Opening{A: sent.A, B: sent.B}, read: c.inheritRead(a.bases[i], sent.Keys)}
-			entries[i] = append(entries[i], e)
-			slots = append(slots, commitment.OpenedSlot{Shard: p.shard, Slot: p.slot, Data: data, Value: p.digest, Lower: e.lower})
+			e := &entry{heldPage: p, lower: commitment.Opening{A: sent.A, B: sent.B}, read: c.inheritRead(r.bases[i], sent.Keys)}
+			r.entries[i] = append(r.entries[i], e)
+			r.slots = append(r.slots, commitment.OpenedSlot{Shard: p.shard, Slot: p.slot, Data: data, Value: p.digest, Lower: e.lower})
 			c.counts.fetchedBytes.Add(uint64(len(sent.Records)))
 		}
 	}
-	if !c.cfg.Checker.CheckSlots(slots, &c.bases) {
-		return nil, errBadOpenings
-	}
-	c.counts.fetchedPages.Add(uint64(len(slots)))
-	return entries, nil
+	c.counts.fetchedPages.Add(uint64(len(r.slots)))
+	return nil
 }
 
 // inheritRead returns the entry.read of a page, given the older pages that were at hand.
@@ -84,11 +146,12 @@ func (c *Cache) inheritRead(base pageList, keys wire.KeyRange) *atomic.Uint64 {
 }
 
 // take keeps what a checked reply has, and asks again for the rest.
-func (c *Cache) take(a *ask, m *wire.SuppliedPages, entries [][]*entry) error {
+func (c *Cache) take(r *reply) error {
+	a, entries := r.ask, r.entries
 	var states []*state
 	added := map[*state][]*entry{}
 	for i, n := range a.needs {
-		supply := &m.Supplies[i]
+		supply := &r.supplies[i]
 		if s := c.ShardOf(n.keys.Lo); n.kind == wire.WantsStrips && len(supply.Fences) > 0 && s != nil && s.stripsNeed == n {
 			if !s.setFences(supply.Fences) {
 				return errUnasked
@@ -120,7 +183,7 @@ func (c *Cache) take(a *ask, m *wire.SuppliedPages, entries [][]*entry) error {
 			n.retryAt = a.sentAt + retryGap
 		}
 	}
-	c.requeue(a, func(i int) bool { return m.Supplies[i].Refused || c.tiresOf(a, a.needs[i]) })
+	c.requeue(a, func(i int) bool { return r.supplies[i].Refused || c.tiresOf(a, a.needs[i]) })
 	if c.usedBytes > c.cfg.MemoryBytes() && !c.full {
 		c.trim()
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file asks sources for what the cache needs, and leaves those that are silent, slow or false.
@@ -103,7 +102,7 @@ func (c *Cache) pass() {
 	for _, a := range c.asks {
 		c.due = min(c.due, a.dueAt, a.sentAt+askLife)
 	}
-	if len(c.shards())+len(c.asks) == 0 {
+	if len(c.shards())+len(c.asks)+c.checking == 0 {
 		clear(c.sources)
 	}
 }
@@ -236,31 +235,14 @@ func (c *Cache) newAsk(to wire.Peer, member, whole bool, now time.Duration) *ask
 	return a
 }
 
-// onSupplied checks a reply in a job, and then takes what it has.
+// onSupplied queues a reply for its check.
 func (c *Cache) onSupplied(from wire.Peer, m *wire.SuppliedPages) {
 	if src := c.sources[from]; src != nil {
 		src.silent = false
 	}
-	i := slices.IndexFunc(c.asks, func(a *ask) bool { return a.to == from && a.message.ID == m.ID })
-	if i < 0 {
-		return
+	if i := slices.IndexFunc(c.asks, func(a *ask) bool { return a.to == from && a.message.ID == m.ID }); i >= 0 {
+		c.unchecked = append(c.unchecked, &reply{ask: c.asks[i], supplies: m.Supplies})
+		c.asks = slices.Delete(c.asks, i, i+1)
+		c.startCheck()
 	}
-	a := c.asks[i]
-	c.asks = slices.Delete(c.asks, i, i+1)
-	var entries [][]*entry
-	var err error
-	c.env.Go(machine.Vital, func() { entries, err = c.check(a, m) }, func() {
-		if c.forget(a); err == nil {
-			err = c.take(a, m, entries)
-		}
-		if err != nil {
-			c.counts.lies.Add(1)
-			if src := c.source(from); c.env.Now() >= src.liarUntil {
-				c.env.Log().Warn("a node sent a cache what fails its check", "from", from, "error", err)
-				src.liarUntil = c.env.Now() + liarShun
-			}
-			c.requeue(a, func(int) bool { return true })
-		}
-		c.pass()
-	})
 }

@@ -115,16 +115,28 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 	if n := s.rangeWith(key, direct); n != nil {
 		return n
 	}
-	// A page's neighbours will probably be read too, and on its home they cost little more than it does alone.
-	if sh.fences != nil && (s == sh.latest || s == sh.previous) && sh.home(sh.homeOf(key)) == c.cfg.Self {
-		if i := sh.stripOf(key); !sh.readAhead[i] {
-			sh.readAhead[i] = true
-			if base, _ := c.baseFor(s, only(key)); base == nil {
-				return c.needRange(s, sh.strip(i), true)
-			}
-		}
+	if sh.fences != nil && (s == sh.latest || s == sh.previous) && c.readsAhead(sh, s, key) {
+		return c.needRange(s, sh.strip(sh.stripOf(key)), direct)
 	}
 	return c.needKey(s, keyNeed{string(key), wire.WantsPages, direct})
+}
+
+// A strip is fetched whole at its home's first miss, and at another cache's strayMisses'th. Its pages
+// then cost little more than one does alone, which takes a round trip and a pairing.
+const strayMisses = 2
+
+// readsAhead counts a miss, and reports whether key's whole strip is now to be fetched.
+func (c *Cache) readsAhead(sh *Shard, s *state, key []byte) bool {
+	misses := &sh.misses[sh.stripOf(key)]
+	if *misses >= strayMisses || s.keys[keyNeed{key: string(key)}] != nil {
+		return false
+	} else if base, _ := c.baseFor(s, only(key)); base != nil {
+		return false
+	}
+	if *misses++; sh.home(sh.homeOf(key)) == c.cfg.Self {
+		*misses = strayMisses
+	}
+	return *misses == strayMisses
 }
 
 // lacksValue reports whether key has a record in e whose value is nowhere at hand.

@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -34,6 +35,9 @@ type origin interface {
 	heads(key []byte) (*page.Page, error)
 	// encode lends yield each of some ascending records, with its value if that is short.
 	encode(records []page.Record, yield func(record)) error
+	// whole gives some touching pages all their records, and returns for how many that was before they had passed maxBytes.
+	// It returns zero if encode is the better way.
+	whole(pages []wire.ProvenPage, maxBytes int) (int, error)
 	// recordBytes returns about the size of what it lends.
 	recordBytes() int
 	value(key []byte) ([]byte, error)
@@ -111,6 +115,31 @@ func (o *replicaOrigin) encode(records []page.Record, yield func(record)) error 
 		yield(r)
 		return true
 	}))
+}
+
+// whole checks nothing, since the cache does.
+func (o *replicaOrigin) whole(pages []wire.ProvenPage, maxBytes int) (done int, _ error) {
+	if o.meanBytes() > maxInlineMeanBytes || len(pages) == 1 {
+		return 0, nil
+	}
+	v := o.Version
+	first, pageBytes := v.PageOf(pages[0].Keys.Lo), int(v.Records())/v.SlotsUsed()*o.recordBytes()
+	all := make([]byte, 0, min(maxBytes, len(pages)*pageBytes)+pageBytes)
+	start := 0
+	err := o.store.Dump(v, first, first+len(pages), func(key, value []byte) {
+		if len(value) > maxInlineBytes {
+			all = appendRecord(all, &page.Record{Key: key, ValueHash: sha256.Sum256(value)}, leftOut, nil)
+		} else if len(all)-start <= maxPageBytes {
+			all = appendRecord(all, &page.Record{Key: key}, uint16(len(value)), value)
+		}
+	}, func() bool {
+		if len(all)-start > maxPageBytes {
+			return false
+		}
+		pages[done].Records, start, done = all[start:], len(all), done+1
+		return len(all) < maxBytes
+	})
+	return done, o.failed(err)
 }
 
 func (o *replicaOrigin) value(key []byte) ([]byte, error) {
@@ -195,6 +224,16 @@ func (o *cacheOrigin) encode(records []page.Record, yield func(record)) error {
 		yield(r[:r.size()])
 	}
 	return nil
+}
+
+func (o *cacheOrigin) whole(pages []wire.ProvenPage, maxBytes int) (done int, _ error) {
+	for ; done < len(pages) && maxBytes > 0; done++ {
+		p := &pages[done]
+		e := o.pages.find(p.Keys.Lo)
+		p.Records = e.appendRecords(make([]byte, 0, len(e.body.records)+len(e.extra)))
+		maxBytes -= len(p.Records)
+	}
+	return done, nil
 }
 
 func (o *cacheOrigin) value(key []byte) ([]byte, error) {

@@ -17,7 +17,7 @@ import (
 
 // A record is, in memory and on the wire:
 //
-//	the SHA-256 of the value, 32 bytes
+//	the SHA-256 of the value, 32 bytes, which the receiver fills in if the value follows
 //	the key's length, 2 bytes, little-endian
 //	the value's length, or leftOut or deleted, 2 bytes
 //	the key
@@ -136,10 +136,7 @@ func (p *heldPage) ownBytes() int64 {
 	return int64(structBytes + len(p.Lo) + len(p.Hi) + len(p.tree)*page.HashBytes + startBytes*cap(p.starts) + cap(p.extra))
 }
 
-var (
-	errMalformed  = errors.New("a page is malformed")
-	errWrongValue = errors.New("a value does not have its hash")
-)
+var errMalformed = errors.New("a page is malformed")
 
 // A builder makes pages, and has the memory that it needs meanwhile.
 type builder struct {
@@ -148,16 +145,15 @@ type builder struct {
 	starts []uint32
 	extra  []byte
 	values []page.Message
-	sums   [][sha256.Size]byte
 	heads  []page.Record
 }
 
-// parse finds the records that came, and checks their order and their values.
+// parse finds the records that came, checks their order, and hashes their values.
 func (b *builder) parse(p *wire.ProvenPage) error {
 	if !p.Keys.Valid() {
 		return errMalformed
 	}
-	b.sent, b.values, b.sums = b.sent[:0], b.values[:0], b.sums[:0]
+	b.sent, b.values = b.sent[:0], b.values[:0]
 	var last []byte
 	for at := 0; at < len(p.Records); {
 		r := record(p.Records[at:])
@@ -165,23 +161,11 @@ func (b *builder) parse(p *wire.ProvenPage) error {
 			return errMalformed
 		}
 		if r.inline() {
-			b.values, b.sums = append(b.values, page.Message{Data: r.value()}), append(b.sums, [sha256.Size]byte{})
+			b.values = append(b.values, page.Message{Data: r.value(), Sum: (*[sha256.Size]byte)(r)})
 		}
 		b.sent, last, at = append(b.sent, uint32(at)), r.key(), at+r.size()
 	}
-	for i := range b.values {
-		b.values[i].Sum = &b.sums[i]
-	}
 	page.SumAll(b.values)
-	sums := b.sums
-	for _, at := range b.sent {
-		if r := record(p.Records[at:]); r.inline() {
-			if sums[0] != [sha256.Size]byte(r) {
-				return errWrongValue
-			}
-			sums = sums[1:]
-		}
-	}
 	return nil
 }
 
@@ -243,10 +227,17 @@ func (b *builder) merge(p *heldPage, sent []byte, base []*entry) {
 		p.extra = append([]byte(nil), b.extra...)
 		return
 	}
-	flat := make([]byte, 0, liveBytes+len(b.extra))
+	flat, at := p.appendRecords(make([]byte, 0, liveBytes+len(b.extra))), 0
 	for i := range p.starts {
-		r := p.record(i)
-		p.starts[i], flat = uint32(len(flat)), append(flat, r[:r.size()]...)
+		p.starts[i], at = uint32(at), at+record(flat[at:]).size()
 	}
 	p.body, p.extra = &body{records: flat}, nil
+}
+
+func (p *heldPage) appendRecords(dst []byte) []byte {
+	for i := range p.starts {
+		r := p.record(i)
+		dst = append(dst, r[:r.size()]...)
+	}
+	return dst
 }

@@ -265,6 +265,11 @@ func (s *supplier) supplyPages(o, base origin, w *wire.PageWant, supply *wire.Su
 	if base != nil {
 		_, supply.Based = base.place(w.Keys.Lo)
 	}
+	if !supply.Based {
+		if err := s.supplyWhole(o, w, supply); err != nil || len(supply.Pages) > 0 {
+			return err
+		}
+	}
 	var edits []edit
 	var records []page.Record // those of the edits that are no deletions
 	var sizes []int
@@ -300,6 +305,29 @@ func (s *supplier) supplyPages(o, base origin, w *wire.PageWant, supply *wire.Su
 		}
 	}
 	return encodeEdits(o, edits, records, supply.Pages, sizes)
+}
+
+// supplyWhole is supplyPages for an asker that has none of them, unless it leaves the supply empty.
+func (s *supplier) supplyWhole(o origin, w *wire.PageWant, supply *wire.Supply) error {
+	var pages []wire.ProvenPage
+	for key := w.Keys.Lo; len(s.sent)+len(pages) < maxReplyPages; {
+		at, held := o.place(key)
+		if !held || s.sent[sentPage{o, at.slot}] {
+			break
+		}
+		if pages, key = append(pages, wire.ProvenPage{Slot: at.slot, Keys: at.KeyRange}), at.Hi; len(key) == 0 || !page.Below(key, w.Keys.Hi) {
+			break
+		}
+	}
+	if len(pages) == 0 {
+		return nil
+	}
+	done, err := o.whole(pages, replyBytes-s.sizeBytes)
+	for _, p := range pages[:done] {
+		s.sent[sentPage{o, p.Slot}], s.sizeBytes = true, s.sizeBytes+len(p.Records)
+	}
+	supply.Pages = pages[:done]
+	return err
 }
 
 // heldOf returns the records that the asker has for a page's keys, unless it has that very page. ok says that base has them too.
