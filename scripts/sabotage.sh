@@ -923,6 +923,13 @@ guard "a backup's check for a part that has failed" internal/node/replica TestT8
 guard "asking for a missed commit batch" internal/testing/sim TestT7ANodeThatMissed \
 	internal/node/replica/missed.go 'max(loggedSeq, b.Seq+1)' 'max(loggedSeq, b.Seq)'
 
+guard "a cache's check of openings" internal/testing/sim TestCachesServeNothing \
+	internal/node/cache/check.go 'if c.cfg.Checker.CheckSlots(slots, &c.bases) {' 'if len(slots) >= 0 {'
+
+guard "a cache's hashing of values" internal/testing/sim TestCachesServeNothing \
+	internal/node/cache/origin.go '&page.Record{Key: key}, uint16' '&page.Record{Key: key, ValueHash: sha256.Sum256(value)}, uint16' \
+	internal/node/cache/page.go 'page.SumAll(b.values)' ''
+
 guard "passing commit batches on" internal/testing/sim TestT7ALearner \
 	internal/node/notice.go 'n.links.Feed(s, s.SetState(state, n.session.Epoch()))' 's.SetState(state, n.session.Epoch())'
 

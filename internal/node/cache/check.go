@@ -183,6 +183,10 @@ func (c *Cache) take(r *reply) error {
 			n.retryAt = a.sentAt + retryGap
 		}
 	}
+	if s := c.ShardOf(a.needs[0].keys.Lo); a.member && s != nil && a.needs[0].state == s.latest &&
+		!slices.ContainsFunc(r.supplies, func(s wire.Supply) bool { return !s.Refused }) {
+		c.source(a.to).refusesUntil = now + refusalRest
+	}
 	c.requeue(a, func(i int) bool { return r.supplies[i].Refused || c.tiresOf(a, a.needs[i]) })
 	if c.usedBytes > c.cfg.MemoryBytes() && !c.full {
 		c.trim()

@@ -26,17 +26,20 @@ const (
 	probeGap, liarShun = 500 * time.Millisecond, time.Minute
 	// A source that goes on having nothing for emptyPatience is left, and if it is a home, for homeRest.
 	emptyPatience, homeRest = 600 * time.Millisecond, 2 * time.Second
+	// A source that has refused the newest cut, as a member does while it recovers, is not asked for refusalRest.
+	refusalRest = 100 * time.Millisecond
 	// retryGap is the pause after a source has had nothing yet.
 	retryGap = 5 * time.Millisecond
 )
 
 // A source is what the cache knows of a node that it asks.
 type source struct {
-	asks, whole int // that it has yet to answer
-	silent      bool
-	probedAt    time.Duration
-	liarUntil   time.Duration
-	restUntil   time.Duration // its deputy is asked until then
+	asks, whole  int // that it has yet to answer
+	silent       bool
+	probedAt     time.Duration
+	liarUntil    time.Duration
+	refusesUntil time.Duration
+	restUntil    time.Duration // its deputy is asked until then
 }
 
 // An ask is a request that has not been answered.
@@ -137,7 +140,7 @@ func (c *Cache) askAll(now time.Duration) {
 		case n.ended:
 		case c.met(n):
 			c.end(n, true)
-		case s == nil || now >= n.began+needLife || c.find(&n.state.name) != n.state:
+		case s == nil || now >= n.began+needLife || c.find(&n.state.name) != n.state, s.fences == nil && s.stripsNeed.ended:
 			c.end(n, false)
 		case now < n.retryAt:
 			waiting, c.due = append(waiting, n), min(c.due, n.retryAt)
@@ -163,7 +166,7 @@ func (c *Cache) choices(s *Shard, n *need, now time.Duration) (peers []wire.Peer
 			c.env.Send(p, &wire.WantPages{})
 		}
 		switch {
-		case slices.Contains(n.passed, p), i == 0 && caches > 0 && now < src.restUntil:
+		case slices.Contains(n.passed, p), now < src.refusesUntil, i == 0 && caches > 0 && now < src.restUntil:
 		case src.silent || now < src.liarUntil:
 			if i >= caches {
 				lastResort = append(lastResort, p)
@@ -182,11 +185,6 @@ func (c *Cache) choices(s *Shard, n *need, now time.Duration) (peers []wire.Peer
 
 // draft puts a need into a request, or ends it if no source is left. It reports false if the need has to wait.
 func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool {
-	peers, members := c.choices(s, n, now)
-	if len(peers) == 0 {
-		c.end(n, false)
-		return true
-	}
 	want, weight := wire.PageWant{Kind: n.kind, State: n.state.name, Keys: n.keys}, 1
 	var pages pageList
 	if n.kind == wire.WantsPages {
@@ -198,7 +196,13 @@ func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool
 			weight = wholeWeight / 16
 		}
 	}
-	whole := members && n.kind == wire.WantsPages && want.Base == nil
+	n.whole = n.kind == wire.WantsPages && want.Base == nil
+	peers, members := c.choices(s, n, now)
+	if len(peers) == 0 {
+		c.end(n, false)
+		return true
+	}
+	whole := members && n.whole
 	if !whole && n.kind != wire.WantsStrips {
 		peers = peers[:1] // Openings cost the primary least.
 	}

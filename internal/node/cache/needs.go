@@ -26,6 +26,7 @@ type need struct {
 	named *keyNeed      // its place in state.keys, if it is for one key
 	// direct says that another cache takes this one for the home, so only members are asked.
 	direct  bool
+	whole   bool // it is for pages, of which no state has the first
 	began   time.Duration
 	since   time.Duration // when it came to its present source
 	waiters []*waiter
@@ -195,6 +196,9 @@ func (c *Cache) end(n *need, met bool) {
 		delete(n.state.keys, *n.named)
 	} else {
 		n.state.ranges = slices.DeleteFunc(n.state.ranges, func(other *need) bool { return other == n })
+	}
+	if sh := c.ShardOf(n.keys.Lo); !met && n.whole && sh != nil && sh.fences != nil {
+		sh.misses[sh.stripOf(n.keys.Lo)] = 0
 	}
 	for _, w := range n.waiters {
 		if met && n.kind == wire.WantsPages {

@@ -105,7 +105,7 @@ func apply(t *testing.T, l *Ledger, e *Entry) Effects {
 		t.Fatal(err)
 	}
 	for i, n := range l.Nodes {
-		if n != nil && !slices.Equal(n.Holds, restored.Nodes[i].Holds) {
+		if n != nil && (!slices.Equal(n.Holds, restored.Nodes[i].Holds) || !slices.Equal(n.Cached, restored.Nodes[i].Cached)) {
 			t.Fatalf("%v holds %v, but the shards say %v", n.ID, n.Holds, restored.Nodes[i].Holds)
 		}
 	}

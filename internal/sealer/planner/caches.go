@@ -33,7 +33,7 @@ const (
 	// Caches go when for calmEpochs the rest could carry headroom times the reads, and if those are at most keptShare of all.
 	headroom   = 1.5
 	calmEpochs = 10
-	keptShare  = 0.5
+	keptShare  = 0.25
 	// Reads stop while a client or a machine stalls, and then come in a burst. So no cache goes
 	// while the need is below steadyShare of what it was in one of the last steadyEpochs.
 	steadyEpochs = 4
@@ -183,10 +183,13 @@ func (r *round) trimCaches(s *shard) (capacity float64) {
 	restarted := len(s.Caches) > 0 && r.justRestarted(s)
 	surplus := len(s.Caches) > 0 && !restarted && need <= max(capacity, keptShare*all)
 	due := surplus && s.calmEpochs >= calmEpochs && need >= steadyShare*slices.Max(s.needs[:])
+	// Those that stay are spread evenly over the list, so that each keeps the keys that it has.
+	members, passed := capacity, 0.0
 	for _, p := range s.Caches {
 		h := r.host(p)
-		h.caching = true
-		if silent := h.downFor > learnerSilence && !restarted; due && capacity >= need || silent || h.unwanted() {
+		h.caching, passed = true, passed+r.capacity(h)
+		needless := (capacity-members)*(all-members) >= (need-members)*passed
+		if silent := h.downFor > learnerSilence && !restarted; due && needless || silent || h.unwanted() {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
 		} else {
 			capacity += r.capacity(h)

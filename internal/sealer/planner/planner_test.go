@@ -156,8 +156,9 @@ func TestCachesFollowTheHotSpot(t *testing.T) {
 	if w.run(1); len(w.Shard(0).Caches) != 4*surge-3 {
 		t.Fatalf("got the caches %v, want room for %d times the reads at once", w.Shard(0).Caches, surge)
 	}
-	if w.run(3 * calmEpochs); len(w.Shard(0).Caches) != 4*headroom-3 {
-		t.Fatalf("got the caches %v, want room for %v times the reads", w.Shard(0).Caches, headroom)
+	first := w.Shard(0).Caches
+	if w.run(3 * calmEpochs); !slices.Equal(w.Shard(0).Caches, first) {
+		t.Fatalf("under a steady load the caches changed from %v to %v", first, w.Shard(0).Caches)
 	}
 	w.loads[0].Reads, w.loads[1].Reads = 0, overrun
 	if w.run(calmEpochs + 2); len(w.Shard(0).Caches) != 0 || len(w.Shard(1).Caches) == 0 {
@@ -213,12 +214,24 @@ func busyWorld(t *testing.T, otherwise float64, reads *float64) *world {
 }
 
 func TestCachesAreTrimmedOnlyAsFarAsTheirMachinesStayAtEase(t *testing.T) {
-	// 50,000 reads take 12.5 cores, and get what the other load leaves of easyBusy. No cache goes unless half can.
-	for otherwise, want := range map[float64]int{0: 32, 0.05: 45, 0.2: 3 + ledger.MaxCaches, 0.5: 3 + ledger.MaxCaches} {
+	// 50,000 reads take 12.5 cores, and get what the other load leaves of easyBusy. No cache goes unless most can.
+	for otherwise, want := range map[float64]int{0: 32, 0.2: 3 + ledger.MaxCaches, 0.5: 3 + ledger.MaxCaches} {
 		w := busyWorld(t, otherwise, new(50_000.0))
 		w.run(20 * calmEpochs)
 		if got := len(serversOf(w.Shard(0))); got < want-3 || got > want+3 || w.counts[ledger.AddCache] != ledger.MaxCaches {
 			t.Errorf("machines %v busy: got %d holders after %v, want about %d, all from the first grant", otherwise, got, w.counts, want)
+		}
+	}
+}
+
+func TestTheCachesThatStayAreSpreadOverTheList(t *testing.T) {
+	w := busyWorld(t, 0, new(50_000.0))
+	w.run(2)
+	all := w.Shard(0).Caches
+	w.run(3 * calmEpochs)
+	for i, p := range w.Shard(0).Caches {
+		if at, want := slices.Index(all, p), i*len(all)/len(w.Shard(0).Caches); len(w.Shard(0).Caches) == len(all) || at < want-5 || at > want+5 {
+			t.Fatalf("cache %d of %d was number %d of %d", i, len(w.Shard(0).Caches), at, len(all))
 		}
 	}
 }

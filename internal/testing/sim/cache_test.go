@@ -380,3 +380,26 @@ func TestACacheKeepsToItsMemoryAndGivesItBack(t *testing.T) {
 	}
 	h.finish()
 }
+
+func TestCachesDoNotFloodMembersThatRefuseThem(t *testing.T) {
+	h, asked := newHotCluster(t, 1), 0
+	h.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if reply, ok := m.(*wire.SuppliedPages); ok {
+			for i := range reply.Supplies {
+				asked, reply.Supplies[i] = asked+1, wire.Supply{Refused: true}
+			}
+		}
+	}
+	refused := 0
+	for end := h.Now() + time.Second; h.Now() < end; refused++ {
+		if h.ask(h.nodes[3], h.keyAt(h.nodes[3].node().Reads().Newest().Epoch, keyName(refused%keyCount))) == nil {
+			t.Fatal("a cache without pages answered")
+		}
+	}
+	if asked > 40 || refused < 40 {
+		t.Errorf("in a second it refused %d reads, and asked the members %d times", refused, asked)
+	}
+	h.onSend = nil
+	h.Run(h.interval / 5)
+	h.readEverywhere()
+}
