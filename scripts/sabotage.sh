@@ -939,8 +939,8 @@ guard "an epoch's wait for its commit batches" internal/testing/sim TestATransac
 guard "counting a copy that awaits its commit batch" internal/testing/sim TestAMoveEndsThoughEvery \
 	internal/node/recovery/gaps.go 'c.AwaitsCommit() || ' ''
 
-guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
-	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
+guard "whole beats for a slow shard" internal/testing/sim TestShardsTooSlow \
+	internal/node/pace/offers.go 'return epoch < o.slowUntil' 'return false'
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
 	internal/node/pace/budget.go 'max(b.floor, min(all, b.limit)/deepestCut)' 'b.limit'
@@ -984,8 +984,8 @@ guard "the second member's word for a state diff" internal/testing/sim TestAStat
 guard "the silence of a backup that gets state diffs" internal/testing/sim TestABatchFromAStateDiffIsNotAttested \
 	internal/node/replica/replica.go 'b.FromDiff || !r.keepsDate' '!r.keepsDate'
 
-guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
-	internal/sealer/cadence/hurry.go 'if r.Relieves {' 'if false {'
+guard "the seal on the offbeat" internal/testing/sim TestTheDeathOfAnAttester \
+	internal/sealer/cadence/cadence.go 'c.offbeatAhead && !whole' 'false && !whole'
 
 guard "a full link's rest from multiproofs" internal/testing/sim TestAFullLinkCarries \
 	internal/node/aids/take.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
@@ -1104,9 +1104,6 @@ guard "appeals: the limit on excuses" internal/testing/sim TestAPrimaryWhoseAcco
 
 guard "appeals: the turns of shards with excuses" internal/sealer/failover/rule TestShardsWithExcusesGoByTurns \
 	internal/sealer/failover/rule/rule.go '|| r.hasTurn(c.Shard, now)' '|| true'
-
-guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
-	internal/sealer/leading.go 'late < len(from)' 'true'
 
 guard "strain: the preference for members as sources" internal/testing/sim TestAMemberCatchesUpFromAMember \
 	internal/node/peers/holders.go 'case !s.Is(recovery.Absent) &&' 'case false &&'

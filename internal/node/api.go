@@ -20,7 +20,7 @@ func (n *Node) Window() int64 { return n.allowance.Window() }
 // Credit returns the Window as its senders share it.
 func (n *Node) Credit() *pace.Credit { return n.allowance.Credit }
 
-// Rest returns the time until the main round, if that can take all the epoch's writes,
+// Rest returns the time until the next round, if that can take all the writes until then,
 // and otherwise zero.
 func (n *Node) Rest() time.Duration { return n.schedule.Rest() }
 

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/cores"
 	"github.com/shardroot/shardroot/internal/node/intake"
-	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
@@ -65,9 +63,7 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 	case *wire.Assignment:
 		n.onAssignment(m)
 	case *wire.Turns:
-		if n.parts.Called(from, m) {
-			n.schedule.Plan()
-		}
+		n.parts.Called(from, m)
 	case *wire.Receipts:
 		n.appeals.Received(from, m)
 	case *wire.Reuses:
@@ -130,7 +126,7 @@ func (n *Node) Tick() {
 	if n.intake.Tick(); !n.intake.Idle() {
 		n.peers.Stir()
 	}
-	n.schedule.Tick(n.queue.DelayOf(cores.ForSeal))
+	n.schedule.Tick()
 	n.tickPeers()
 	n.schedule.TickRescue()
 	n.room.Measure()
@@ -180,16 +176,14 @@ func (n *Node) computed(s *shards.Shard, batches []*replica.Batch, offering *txn
 	n.parts.Offered(s, offering)
 	n.links.GiveRefunds(s, batches)
 	n.terms.Send(s, last.Seq)
-	if n.schedule.Phase() == pace.Closing { // A batch of the main round is usually the cut.
-		n.heat.OpenAhead(last)
-		n.cache.Computed(s, last)
-	}
+	// A batch is usually the cut.
+	n.heat.OpenAhead(last)
+	n.cache.Computed(s, last)
 }
 
 // published is called when more epochs are readable.
 func (n *Node) published() {
 	if !n.session.Interim() {
-		n.schedule.Answered()
 		select {
 		case n.config.Sealed <- struct{}{}:
 		default:

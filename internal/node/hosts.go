@@ -124,11 +124,11 @@ func (h diskHost) Registry() (*wire.Status, error) { return h.n.reads.Status() }
 // logHost is the node as its log sees it.
 type logHost struct{ n *Node }
 
+func (h logHost) Logged(took time.Duration)      { h.n.parts.Logged(took) }
 func (h logHost) Stuck() bool                    { return h.n.room.Stuck() }
 func (h logHost) Notices() []byte                { return h.n.hearsay.ForLog() }
 func (h logHost) Trimming()                      { h.n.reads.KeepPastSoon() }
 func (h logHost) NeedsMend(s *shards.Shard) bool { return h.n.peers.MayNeedMend(s) }
-func (h logHost) Logged(took time.Duration)      { h.n.schedule.Logged(took) }
 func (h logHost) Noticed(err error)              { h.n.noticed.Add(err) }
 
 // loadHost is how busy the node is, for the parts that fit their work to that.

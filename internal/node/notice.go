@@ -51,13 +51,13 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.shards.StateOf)
 	}
-	if endsRound := n.parts.Sealed(); !m.Interim {
-		n.schedule.Sealed(m)
-		n.commits.Lull(n.env.Now() + n.session.Interval()/10)
+	n.schedule.Sealed(m)
+	n.parts.Sealed(n.env.Now() - n.schedule.SealedAt())
+	n.commits.Lull(n.env.Now() + n.session.Interval()/10)
+	if m.Interim {
+		n.appeals.InterimSealed()
+	} else {
 		n.reportPace()
-	} else if endsRound {
-		n.appeals.HalfSealed()
-		n.schedule.HalfSealed()
 	}
 	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
 	steady := !changed && !slices.ContainsFunc(n.shards.All(), func(s *shards.Shard) bool { return !s.Ready() })

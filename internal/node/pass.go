@@ -57,11 +57,7 @@ func (n *Node) advance(s *shards.Shard) {
 	}
 	if s.Active() && n.session.Informed() && n.log.Settled() {
 		s.LogOutcomes(n.log.AddOutcomes)
-		before := len(n.session.Report().Attestations)
 		n.session.Report().Attestations = s.Attest(n.session.Report().Attestations)
-		if len(n.session.Report().Attestations) > before {
-			n.schedule.Attested(s)
-		}
 	}
 }
 
@@ -92,10 +88,8 @@ func (n *Node) sendToPeers() {
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
 	n.signatures.Start()
-	if !n.schedule.Gathering() {
-		n.log.Start()
-		n.queue.Start(n.schedule.Phase())
-	}
+	n.log.Start()
+	n.queue.Start(n.schedule.Phase())
 	n.allowance.Speed.Running(n.queue.Running(), n.env.Now())
 	n.allowance.SizeWindow(n.commits.Bytes())
 	if n.schedule.Ends() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/hold"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
@@ -15,6 +16,22 @@ func (n *Node) reportPace() {
 	pace := n.meter.EndEpoch()
 	pace.Behind, pace.LogWait, pace.Lagging = n.queue.Delay() > n.session.Interval()/2, n.commits.EndEpoch(), n.lags.Measure()
 	n.session.Report().Pace = &pace
+}
+
+// A traffic is what a shard has been asked for.
+type traffic struct{ writes, extraWeight, reads uint64 }
+
+// lastHalf is a shard's in the last half of a beat.
+var lastHalf = shards.NewLocal[traffic]()
+
+// add takes the traffic of an epoch, and returns that of the last whole beat.
+func (t *traffic) add(epoch traffic, half bool) (beat traffic) {
+	if !half {
+		*t = traffic{epoch.writes / 2, epoch.extraWeight / 2, epoch.reads / 2}
+		return epoch
+	}
+	beat, *t = traffic{t.writes + epoch.writes, t.extraWeight + epoch.extraWeight, t.reads + epoch.reads}, epoch
+	return beat
 }
 
 // reportHealth follows any seal.
@@ -33,8 +50,9 @@ func (n *Node) reportHealth() {
 		if !s.Listed() || !s.Follows() || !s.Ready() || !s.Linked() {
 			continue
 		}
-		read := reads[s.Shard()]
 		writes, extraWeight := n.intake.TakeTraffic(s)
+		beat := lastHalf(s).add(traffic{writes, extraWeight, reads[s.Shard()]}, n.session.HalfBeat())
+		writes, extraWeight, read := beat.writes, beat.extraWeight, beat.reads
 		narrow := n.reshapes.EndEpoch(s, writes+extraWeight)
 		// Backups give the size too, so that a shard is counted while it has no primary.
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {

@@ -80,7 +80,7 @@ func (n *Node) connectWrites(checker *signing.Checker) {
 	n.reshapes = reshape.New(reshape.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Store: n.store, Keys: n.config.Keys, HasRoom: n.room.HasRoomToSplit, Answer: n.Answer,
 	})
-	rounds := pace.NewRounds[*shards.Shard](n.allowance.Speed)
+	rounds := pace.NewRounds[*shards.Shard](n.allowance.Speed, n.config.Settings.SealGap(), n.config.Self.Number())
 	n.parts = txn.NewFlow(txn.Config{
 		Session: n.session, Shards: n.shards, Rounds: rounds, Cores: n.env.Cores(), Allowance: n.allowance,
 		Reshapes: n.reshapes.Ready, Returning: func() bool { return n.intake.Returned() },

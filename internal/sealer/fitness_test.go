@@ -121,7 +121,7 @@ func TestNodesLeaveASealerThatFallsBehindSlowly(t *testing.T) {
 	}
 	for range 10 {
 		w.seals(1)
-		w.run(interval / 2)
+		w.run(interval / 4)
 		for _, n := range w.nodes {
 			if n.epoch != w.newest {
 				t.Fatalf("%v is at epoch %d, and the registry at %d", n.id, n.epoch, w.newest)

@@ -318,7 +318,7 @@ func TestCopiesOfTwoMachinesOfThreeAreTwoRegistries(t *testing.T) {
 // No node gets the root before two sealers go back. The one that signed it may show it at any later time.
 func TestARootThatNoNodeHasSeenIsNotReplaced(t *testing.T) {
 	w := agreeing(t)
-	w.run(interval / 2)
+	w.run(interval / 4)
 	stale, other, third := w.leader(), w.followers()[0], w.followers()[1]
 	old, late := w.copyDisks(), w.nodes[0]
 	late.home = stale.ID.Number() - 1

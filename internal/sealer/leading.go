@@ -41,7 +41,6 @@ func (s *Sealer) gather(r *wire.Relay) {
 			if m.Report.HasHealth {
 				s.archiving.Hear(node.ID, m.Report.Hold)
 			}
-			s.cadence.Hear(node.ID, m.Report, now)
 			missed := s.proposer.HearReport(node, m.Report)
 			s.proposer.Queue(s.failover.Hear(node, m.Report.Complaints, missed, now))
 		}
@@ -60,17 +59,10 @@ func (s *Sealer) reviewKeepers() {
 	}
 }
 
-// noteGrants logs the failovers of an entry that is about to be applied, and hurries for them. It does
-// not for overload, when interim seals would add to every node's work.
+// noteGrants logs the failovers of an entry that is about to be applied.
 func (s *Sealer) noteGrants(grants []ledger.Grant) {
 	from, late := s.failover.Applying(grants)
-	if len(from) == 0 || !s.current {
-		return
-	}
-	if late < len(from) {
-		s.cadence.Fault(s.env.Now())
-	}
-	if s.proposer.Leading() {
+	if len(from) > 0 && s.current && s.proposer.Leading() {
 		s.env.Log().Info("primaries fail over", "shards", len(from), "from", slices.Compact(slices.Sorted(slices.Values(from))), "only_late", late)
 	}
 }

@@ -93,7 +93,7 @@ func TestARestartAndAnOldMachineLookTheSameBesideADeadOne(t *testing.T) {
 	for _, w := range []*world{restarted, old} {
 		w.isolate(w.followers()[1].machine()...)
 		w.seals(4)
-		w.run(interval / 2)
+		w.run(interval / 4)
 	}
 	first, second := old.leader(), old.followers()[0]
 	disk, register, newestRoot := second.Disk.Files.Clone(), second.neighbour().register, second.neighbour().newestRoot

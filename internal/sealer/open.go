@@ -163,7 +163,7 @@ func (s *Sealer) wireEpochs(key *verify.RegistryKey) {
 func (s *Sealer) wireLeading(key *verify.RegistryKey, fs vfs.FS, dir string) {
 	backlogBytes := cmp.Or(s.MemoryBytes, math.MaxInt64) / backlogShare
 	s.outbox.MemoryBytes = backlogBytes
-	s.cadence = cadence.New(s.interval())
+	s.cadence = cadence.New(&s.Settings)
 	s.failover = failover.New(&s.Settings, s.health, s.env.Log())
 	s.archiving = archiving.New(s.env, archiving.Config{
 		Self: s.Self, Settings: s.Settings, FS: fs, Dir: dir, Copies: s.health, Amend: s.Amend, Leader: s.Leader, Ask: s.Ask,

@@ -16,14 +16,13 @@ func TestNothingJudgedBeforeARevocationIsSealedLate(t *testing.T) {
 	revoked := w.leader().State().Revoked[0].Epoch
 	for _, n := range w.nodes {
 		n.tamper = func(r *wire.Report) {
-			r.SlowDisk = n.id == 4
 			if len(r.Attestations) > 0 && r.Attestations[0].Shard == 0 {
 				r.Attestations[0].Judged = revoked - 1
 			}
 		}
 	}
-	began := w.Now()
-	if w.seals(2 * lag); w.Now()-began > interval*6 {
+	before := w.newest
+	if w.seals(lag); w.newest < before+2*lag-1 {
 		t.Fatal("there were no interim seals")
 	}
 	if last := w.shard(0).CutEpoch; last != revoked+lag {

@@ -220,8 +220,8 @@ func TestLookups(t *testing.T) {
 	p.refuses(&wire.RootRequest{OldSize: 1, NewSize: 1 << 63}, wire.TooNew)
 	p.refuses(&wire.RootRequest{OldSize: 3, NewSize: 2}, wire.Invalid)
 	p.refuses(&wire.TableRequest{}, wire.Denied)
-	// The window, the full table before it, the pin and its full table.
-	if files, _ := p.fs().List(dataDir + "/tables"); len(files) > window+1+3 {
+	// The window with its offbeats, the full table before it, the pin and its full table.
+	if files, _ := p.fs().List(dataDir + "/tables"); len(files) > 2*window+2+3 {
 		t.Errorf("%d tables are kept for a window of %d", len(files), window)
 	}
 }

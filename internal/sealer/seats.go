@@ -108,12 +108,8 @@ func (s *Sealer) doSeats(heard wire.Peer, w amendments.Work) {
 
 // watchSealers acts on the sealers that have fallen silent.
 func (s *Sealer) watchSealers() {
-	silent := s.presence.Tick(s.env.Now())
-	for _, p := range silent {
+	for _, p := range s.presence.Tick(s.env.Now()) {
 		s.home.TellSilence(p)
-	}
-	if len(silent) > 0 {
-		s.cadence.Fault(s.env.Now())
 	}
 }
 

@@ -263,6 +263,9 @@ func (n *standIn) receive(from wire.Peer, m wire.Message) {
 			n.Fatalf("%v began after epoch %d, and was told of epoch %d (R11)", n.id, n.registered, m.Epoch)
 		}
 		n.register.Emptied = false
+		for _, epoch := range m.Interims {
+			n.interims[epoch] = true
+		}
 		n.checkShards(m.SignedRoot, m.Shards)
 		n.toldDelay = day + n.Now() - m.SentAfter
 		n.toldAhead = n.sawRoot(m.SignedRoot).Time.Add(m.Age).Sub(n.TrueTime())

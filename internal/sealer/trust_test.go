@@ -25,7 +25,7 @@ func TestR17ACutNeedsAgreementOnARecentJudgedEpochAndOnItsIDs(t *testing.T) {
 			for _, n := range w.nodes {
 				n.tamper = func(r *wire.Report) {
 					if len(r.Attestations) > 0 && r.Attestations[0].Shard == 0 {
-						test.change(lag, len(r.Attestations[0].Terms) > 0, &r.Attestations[0])
+						test.change(w.leader().State().EpochsIn(lag), len(r.Attestations[0].Terms) > 0, &r.Attestations[0])
 					}
 				}
 			}

@@ -37,6 +37,7 @@ type world struct {
 	followed   *verify.RegistryKey // with every succession that anyone was shown
 	signatures map[[2]uint64][64]byte
 	newest     uint64
+	interims   map[uint64]bool
 	newestRoot []byte
 	newestAt   time.Duration
 	newestDate time.Time
@@ -57,7 +58,7 @@ func newWorld(t *testing.T, sealers int, seed uint64) *world {
 func newWorldOf(t *testing.T, r *registry, seed uint64) *world {
 	w := &world{
 		T: t, World: sim.New(t, seed), registry: r,
-		writing: true, roots: map[uint64][]byte{}, signatures: map[[2]uint64][64]byte{},
+		writing: true, interims: map[uint64]bool{}, roots: map[uint64][]byte{}, signatures: map[[2]uint64][64]byte{},
 	}
 	w.Sent = w.overhear
 	w.Outside = func(from, to wire.Peer, m wire.Message) {
@@ -98,11 +99,16 @@ func (w *world) await(what string, limit time.Duration, done func() bool) {
 	}
 }
 
-// seals requires that nodes see n more epochs.
+// seals requires that nodes see n more beats.
 func (w *world) seals(n uint64) {
 	w.Helper()
-	want := w.newest + n
-	w.await(fmt.Sprint("epoch ", want), 15*time.Second+time.Duration(n)*interval, func() bool { return w.newest >= want })
+	from, beats := w.newest, uint64(0)
+	w.await(fmt.Sprint(n, " beats after epoch ", from), 15*time.Second+time.Duration(n)*interval, func() bool {
+		for ; from < w.newest; from++ {
+			beats += oneIf(!w.interims[from+1])
+		}
+		return beats >= n
+	})
 }
 
 // stalls requires that nodes see no new epoch for a long while.

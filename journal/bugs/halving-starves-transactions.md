@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a model that tested [halved epochs](../halved-epochs.md)
-Test: `TestT10SlowDisksStarveNoTransactions`, `TestT10ALateNoticeOfTheFirstHalfLosesNoRound`
+Test: `TestT10SlowDisksStarveNoTransactions`, `TestT10ALateNoticeOfTheOffbeatLosesNoRound`
 
 **How it showed.** With every sealer's fsync 650 ms slower, a backlog beside plain writes got 13 transactions a second sealed, against 450 before epochs were halved.
 

@@ -14,7 +14,7 @@ import (
 )
 
 // This file has a node collect its garbage early in an epoch. Marking a heap of gigabytes takes
-// two cores for half a second, and in the main round that makes most batches miss their seal.
+// two cores for half a second, and in a round that makes most batches miss their seal.
 
 // A collection is brought forward by at most earlyPercent of an epoch, and only if they come twice as far apart.
 const earlyPercent = 150

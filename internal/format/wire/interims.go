@@ -10,8 +10,27 @@ import (
 
 // Spans of time are counted in regular seals. Interim ones come between those, and take no time.
 
+// A registry whose beats are no further apart than longestWholeBeat has no interim seals.
+const longestWholeBeat = time.Second
+
+// SealGap returns the least time between two seals. That is the time from a beat to its offbeat, if the registry has those.
+func (s *Settings) SealGap() time.Duration {
+	if s.EpochInterval <= longestWholeBeat {
+		return s.EpochInterval
+	}
+	return s.EpochInterval / 2
+}
+
 // idLife is how long a request id is good for (R7).
 const idLife = 2 * time.Minute
+
+// EpochsFor returns how many epochs so many beats may have.
+func (s *Settings) EpochsFor(beats uint64) uint64 {
+	if s.SealGap() < s.EpochInterval {
+		return 2 * beats
+	}
+	return beats
+}
 
 // IDSeals returns for how many regular seals a request id is good.
 func (s *Settings) IDSeals() uint64 { return uint64(cmp.Or(s.IDLife, idLife) / s.EpochInterval) }

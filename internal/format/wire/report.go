@@ -43,8 +43,6 @@ type Report struct {
 	// Revocations is how many of them this boot knows.
 	Revocations uint64
 	SlowDisk    bool // as in Pulse
-	// Relieves says that it is computing batches which it had left to a backup that has failed.
-	Relieves bool
 
 	Attestations []Attestation
 	Complaints   []Complaint
@@ -82,7 +80,6 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Int(c, &r.Uptime)
 	codec.Uint(c, &r.Revocations)
 	c.Bool(&r.SlowDisk)
-	c.Bool(&r.Relieves)
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
 	codec.List(c, &r.Misses)

@@ -10,16 +10,16 @@ func init() { register(190, &Turns{}) }
 // MaxBacklog is how many parts a Backlog lists at most.
 const MaxBacklog = 1 << 16
 
-// A Backlog is the parts that a node has not answered as its main round begins, whether or not it offers them.
+// A Backlog is the parts that a node has not answered as its round begins, whether or not it offers them.
 type Backlog struct {
 	Home Peer // the sealer that is to pass its Turns on
 	// Room is how much work its next round may have, and LateRoom the same if this one is late.
 	Room, LateRoom uint32
 	// WasLate says that a recent round of the node was. Parts that were decided long ago can make this one seem so.
 	WasLate bool
-	// Cramped says that plain writes keep its round short, and Slow that it or one of its shards needs a whole epoch for its offers.
-	Cramped, Slow bool
-	Parts         []WaitingPart
+	// Slow says that one of its shards needs the whole time between two beats for its offers.
+	Slow  bool
+	Parts []WaitingPart
 }
 
 // Walk implements codec.Walker.
@@ -28,7 +28,6 @@ func (b *Backlog) Walk(c *codec.C) {
 	codec.Uint(c, &b.Room)
 	codec.Uint(c, &b.LateRoom)
 	c.Bool(&b.WasLate)
-	c.Bool(&b.Cramped)
 	c.Bool(&b.Slow)
 	if codec.List(c, &b.Parts); len(b.Parts) > MaxBacklog {
 		c.Fail("a backlog has too many parts")
@@ -65,7 +64,7 @@ func (p *WaitingPart) Walk(c *codec.C) {
 }
 
 // Turns tell a node what to do with the transactions of its Backlog that the seal of Epoch has left.
-// They hold until the next seal that ends a round.
+// They hold until the next seal.
 type Turns struct {
 	Node  Peer
 	Epoch uint64
@@ -74,8 +73,6 @@ type Turns struct {
 	Called, Queued, Incomplete []Fingerprint
 	// Crowded says that the called ones fill so many nodes that most new parts would be offered in vain.
 	Crowded bool
-	// Halved says that the next round ends after half an epoch, in an interim seal.
-	Halved bool
 	// Unchecked has the node's shards whose offers the leader had no time for.
 	Unchecked []uint32
 	// TimeFor is how much work the node's round had time for, going by when its offers came.
@@ -99,7 +96,6 @@ func (t *Turns) Walk(c *codec.C) {
 	walkFingerprints(c, &t.Queued)
 	walkFingerprints(c, &t.Incomplete)
 	c.Bool(&t.Crowded)
-	c.Bool(&t.Halved)
 	codec.Each(c, &t.Unchecked, codec.Uint[uint32])
 	codec.Uint(c, &t.TimeFor)
 }

@@ -144,14 +144,6 @@ func (x *Exchange) reviewFromDiff(s *shards.Shard) {
 	}
 	if s.Idle() && !x.reliesOnOther(s) {
 		x.counts.Failed += uint64(s.Recompute())
-		x.relieve(s)
-	}
-}
-
-// relieve tells the sealers if batches are late because the other backup has failed.
-func (x *Exchange) relieve(s *shards.Shard) {
-	if p := x.peers.Get(x.otherBackup(s)); p != nil && x.peers.Failing(p) {
-		x.session.Report().Relieves = true
 	}
 }
 
@@ -174,9 +166,6 @@ func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
 		rest.Begin(now, epoch)
 	} else if hopeful && batch.Seq > state.Cut.Seq && x.peers.Able(state.Primary, s.Shard()) {
 		return true
-	}
-	if batch.Promise.Has(wire.StateDiffsFollow) && batch.Seq > state.Cut.Seq {
-		x.relieve(s)
 	}
 	batch.Promise &^= wire.MultiproofFollows | wire.StateDiffsFollow
 	x.counts.Failed++

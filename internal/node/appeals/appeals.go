@@ -211,8 +211,8 @@ func (d *Docket) Review() {
 // Pending reports whether Review has any appeal to pursue.
 func (d *Docket) Pending() bool { return len(d.held) > 0 }
 
-// HalfSealed follows the seal in the middle of a halved epoch. That shows no censor, so it uses up none of an appeal.
-func (d *Docket) HalfSealed() {
+// InterimSealed follows an interim seal. That shows no censor, so it uses up none of an appeal.
+func (d *Docket) InterimSealed() {
 	for _, a := range d.held {
 		if a.endEpoch >= d.session.Epoch() {
 			a.endEpoch++

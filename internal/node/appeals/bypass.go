@@ -106,10 +106,10 @@ func (d *Docket) Sealed() {
 			b.chances = chances{}
 			continue
 		}
-		b.chances.sealed(d.session.Epoch(), d.env.Now(), d.session.Interval())
+		b.chances.sealed(d.session.Epoch(), d.env.Now(), d.session.Settings().SealGap())
 		watch.Shards = append(watch.Shards, s.Shard())
 	}
-	if len(watch.Shards) > 0 && !d.session.Interim() {
+	if len(watch.Shards) > 0 {
 		d.session.Report().Watch = new(watch)
 	}
 	for _, a := range d.held {
@@ -138,7 +138,7 @@ func (d *Docket) noteBypass(s *shards.Shard, a *appeal, result wire.Result) {
 	}
 	now := d.env.Now()
 	waitedUntil := func(epoch uint64) time.Duration {
-		return time.Duration(epoch-a.part.ID.Epoch) * d.session.Settings().EpochInterval
+		return time.Duration(d.session.BeatOf(epoch)-d.session.BeatOf(a.part.ID.Epoch)) * d.session.Settings().EpochInterval
 	}
 	if b := bypassOf(s); a.passedOver && result.Epoch > a.turnEnd && b.primary == s.State().Primary {
 		b.passedOver = b.passedOver.plus(waitedUntil(result.Epoch), now, bypassLimit)

@@ -14,7 +14,7 @@ import (
 const (
 	// JobWrites fill the curve kernel's lanes, so a job takes shards until it has that many.
 	JobWrites = 768
-	// maxYield is for how long spare work gives way to what a seal needs, before the main round.
+	// maxYield is for how long spare work gives way to what a seal needs, outside a round.
 	maxYield = 1200 * time.Millisecond
 	// A node is late when a batch has waited for a core for one part in latePart of an epoch, and for lateEpochs afterwards.
 	latePart, lateEpochs = 2, 2
@@ -109,7 +109,7 @@ func (q *Queue[T]) Review() {
 func (q *Queue[T]) Late() bool { return q.env.Now() < q.lateUntil }
 
 // next takes the shard to compute next off its queue. Spare work
-// catches up early in an epoch, and waits in the main round until it is overdue.
+// catches up early in an epoch, and waits in a round until it is overdue.
 func (q *Queue[T]) next(phase pace.Phase) (s *shards.Shard) {
 	yield := [...]time.Duration{pace.Opening: 0, pace.Midway: maxYield, pace.Closing: pace.MaxLag}[phase]
 	need, needed, spare := Spare, q.waiting[ForSeal], q.waiting[Spare]

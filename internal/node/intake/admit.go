@@ -20,12 +20,9 @@ const longestLag = 365 * 24 * time.Hour
 
 // take admits or refuses the valid writes of requests.
 func (in *Intake) take(requests []*request) {
-	busy, now := in.busyReason(), in.env.Now()
+	busy := in.busyReason()
 	for _, r := range requests {
 		in.allowance.Arrived(r.bytes)
-		if len(r.valid) > 0 {
-			in.allowance.Speed.TookFrom(r.signer(), now)
-		}
 		in.admitAll(r, busy)
 		r.writes, r.parts, r.valid = nil, nil, nil
 	}
@@ -127,7 +124,7 @@ func (in *Intake) refusal(s *shards.Shard, id wire.RequestID, puts bool, busy wi
 		return wire.Recovering
 	case id.Epoch > in.session.Epoch()+in.session.EpochsIn(longestLag):
 		return wire.BadInput
-	case id.Epoch > in.session.Epoch()+in.session.EpochsIn(sealSilence)+in.session.Settings().JudgedLag():
+	case id.Epoch > in.session.Epoch()+in.session.EpochsIn(sealSilence+in.session.Settings().BatchLife()):
 		return wire.Recovering // The epoch may be sealed: after a pause, a notice that has just come is old.
 	case in.allowance.OwnBytes >= in.allowance.OwnLimit(), s.Lags() && s.LifeSpent(in.session.Settings()) > 0.5:
 		return wire.Overloaded

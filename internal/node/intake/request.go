@@ -50,14 +50,6 @@ func requestOfParts(parts []wire.Txn, decided func(i int, r wire.Result)) *reque
 
 func (r *request) count() int { return len(r.writes) + len(r.parts) }
 
-// signer returns who made the first valid write or part.
-func (r *request) signer() *wire.Signer {
-	if r.parts != nil {
-		return r.parts[r.valid[0]].LeafProof().Group.Signer
-	}
-	return r.writes[r.valid[0]].LeafProof().Group.Signer
-}
-
 func (r *request) refuse(i int, why wire.Reason) {
 	r.decided(i, wire.Result{Outcome: wire.Refused, Reason: why})
 }

@@ -129,7 +129,7 @@ func (a *Allowance) SizeWindow(unstoredBytes int64) {
 	if a.freedBytes = min(a.freedBytes, a.FinishedBytes); !a.SealLate {
 		a.freedBytes = a.FinishedBytes
 	}
-	a.Speed.unfinishedBytes, a.Speed.allLight = a.OwnBytes-a.freedBytes, a.Credit.allLight.Load()
+	a.Speed.unfinishedBytes = a.OwnBytes - a.freedBytes
 	if wanted := a.Speed.Window(); !a.SealLate || wanted < a.aheadBytes {
 		a.aheadBytes = wanted
 	}

@@ -19,7 +19,7 @@ const (
 	usualFloors  = 10
 	usualPercent = 125
 	// lateMemoryEpochs is for how long an appealed part is pursued (R22).
-	lateMemoryEpochs = 8
+	lateMemoryEpochs = 16
 )
 
 // A Budget is how much work the parts of transactions may give a node in one epoch, counted in writes.
@@ -76,11 +76,8 @@ func (b *Budget) Note(work int, timely bool) {
 	}
 }
 
-// HadTimeFor says how much work the epoch's round had time for, and reports whether that covers all that was noted.
-func (b *Budget) HadTimeFor(work int) bool {
-	b.timeFor = work
-	return work >= b.timely+b.late
-}
+// HadTimeFor says how much work the epoch's round had time for.
+func (b *Budget) HadTimeFor(work int) { b.timeFor = work }
 
 // AllowsIfLate is what Allows will be at the least, if this epoch has so much work and that is late.
 func (b *Budget) AllowsIfLate(work, noted int) int {
@@ -110,7 +107,7 @@ func (b *Budget) Sealed() (cut bool) {
 	if cut = late && min(all, b.limit) > b.floor; late {
 		b.limit, b.calmEpochs = max(b.afterLate(all), timely*keptPercent/100), 0
 		b.proven = min(b.proven, b.limit)
-	} else if all > 0 || !b.limited() { // Otherwise an interim seal has spoilt the round.
+	} else if all > 0 || !b.limited() {
 		b.calmEpochs++
 		b.limit, b.proven = max(b.limit*(1+growth*b.calmEpochs*b.calmEpochs), float64(b.timeFor)), max(b.proven, timely)
 	}

@@ -50,7 +50,6 @@ type Credit struct {
 	share      atomic.Int64 // the publishers' limit, in parts of wholeShare
 	leastShare atomic.Int64 // of any sender
 	waiting    atomic.Int64
-	allLight   atomic.Bool // of the publishers, if there are any
 
 	mu                     sync.Mutex
 	peak, lastPeak         int64 // of the window
@@ -234,7 +233,6 @@ func (c *Credit) divide(newPeriod bool) {
 			light += total
 		}
 	}
-	c.allLight.Store(light == all && all > 0)
 	// A crowd's peaks come by chance, and so at different times. Their sum would fill a window that is half used (journal/peak.md).
 	apart := min(max(0, all-max(c.heldPeak, c.lastHeldPeak)), light/2)
 	limit := min(levelOf(window+apart, totals), window)

@@ -2,7 +2,7 @@ package pace
 
 import "testing"
 
-func TestAShardOffersEarlyOnlyWhileItsMainRoundsKeepMissing(t *testing.T) {
+func TestAShardIsSlowOnlyWhileItsOffersKeepMissing(t *testing.T) {
 	for name, test := range map[string]struct{ rounds, want string }{
 		"one miss":             {"x...x...", "x...x..."},
 		"two in a row":         {"xx..x", "xxEE..xEE"},
@@ -12,8 +12,8 @@ func TestAShardOffersEarlyOnlyWhileItsMainRoundsKeepMissing(t *testing.T) {
 	} {
 		var o Offers
 		var got []byte
-		for rounds, epoch := test.rounds, uint64(0); rounds != "" || o.Early(epoch); epoch++ {
-			if o.Early(epoch) {
+		for rounds, epoch := test.rounds, uint64(0); rounds != "" || o.Slow(epoch); epoch++ {
+			if o.Slow(epoch) {
 				got = append(got, 'E')
 				continue
 			}

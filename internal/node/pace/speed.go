@@ -2,8 +2,6 @@ package pace
 
 import (
 	"time"
-
-	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 const (
@@ -23,13 +21,9 @@ const (
 	// The window grows by growthPercent of what is finished in good time. With all of it, a link would
 	// queue an epoch's writes, which is just where they count as late, and the window would collapse.
 	growthPercent = 75
-	// What is finished within promptPercent of an epoch has met no such queue, and adds promptGrowthPercent. Writes gather for over half an
-	// epoch before a round, so with less a short delay would keep them from the main round (journal/peak.md).
+	// What is finished within promptPercent of an epoch has met no such queue, and adds promptGrowthPercent. Writes gather for half a
+	// beat before a round, so with less a short delay would keep them from it (journal/peak.md).
 	promptPercent, promptGrowthPercent = 25, 110
-	// A node whose cores have jobs for busyPercent of the time needs the longest main round.
-	busyPercent = 60
-	// A publisher is alone once no other has written for companyMemory.
-	companyMemory = time.Hour
 )
 
 // A Speed is how fast a node has got through writes in about the last epoch. Jobs are timed
@@ -37,15 +31,6 @@ const (
 type Speed struct {
 	interval time.Duration
 	cores    float64
-
-	// Work is in time for the next seal if it is closed by closeAt and computed by dueAt. [Rounds] sets these.
-	// The last main round closed its last batch at closedAt.
-	closedAt, closeAt, dueAt time.Duration
-
-	signer    *wire.Signer // of the last request
-	aloneFrom time.Duration
-	alone     bool
-	allLight  bool // as the Credit has found the publishers
 
 	jobs                       int
 	changedAt, busyAt, fadedAt time.Duration
@@ -56,9 +41,7 @@ type Speed struct {
 	taken, takenBytes float64
 	finishedBytes     float64
 
-	// stepBytes have been taken since the sums last faded. latelyBytes is a mean of the last few such steps.
-	stepBytes, latelyBytes float64
-	unfinishedBytes        int64 // what takes up the window
+	unfinishedBytes int64 // what takes up the window
 }
 
 // NewSpeed returns the Speed of a node that has computed nothing yet.
@@ -68,12 +51,7 @@ func NewSpeed(interval time.Duration, cores int) *Speed {
 
 // Took counts a write that the node has taken.
 func (s *Speed) Took(bytes int) {
-	s.taken, s.takenBytes, s.stepBytes = s.taken+1, s.takenBytes+float64(bytes), s.stepBytes+float64(bytes)
-}
-
-// load returns the share of the time that the writes now coming take to compute. It rises at once, and falls slowly.
-func (s *Speed) load() float64 {
-	return s.timeFor(int64(max(s.takenBytes, s.latelyBytes*fadeSteps))).Seconds() / s.interval.Seconds()
+	s.taken, s.takenBytes = s.taken+1, s.takenBytes+float64(bytes)
 }
 
 // Running says how many jobs compute from now on.
@@ -86,8 +64,12 @@ func (s *Speed) Running(jobs int, now time.Duration) {
 	}
 	s.jobs, s.changedAt = jobs, now
 	for step := s.interval / fadeSteps; now-s.fadedAt >= step; s.fadedAt += step {
-		fade(&s.busySeconds, &s.led, &s.copied, &s.finishedBytes)
-		s.latelyBytes, s.stepBytes = (s.latelyBytes+s.stepBytes)/2, 0
+		fade(&s.busySeconds, &s.led, &s.copied)
+		if s.finishedBytes > 0 {
+			fade(&s.finishedBytes)
+		} else { // Late refunds are far apart, and the window must not have grown back by the next.
+			s.finishedBytes -= s.finishedBytes * min(1, step.Seconds()/MaxLag.Seconds())
+		}
 		if s.taken >= 2 {
 			fade(&s.taken, &s.takenBytes)
 		}
@@ -132,15 +114,6 @@ func (s *Speed) PerSecond() float64 {
 // Rate returns how many writes a second the node has lately computed. Each counts as a third, since three nodes compute it.
 func (s *Speed) Rate() float64 { return s.copied / replicas / s.interval.Seconds() }
 
-// knows reports whether enough has been computed lately to tell what so many bytes will cost.
-// Just before a main round, the sum has faded to half of what an epoch brings.
-func (s *Speed) knows(bytes int64) bool {
-	return float64(bytes)/s.WriteBytes() < 2*(s.led+priorWrites*s.cores)
-}
-
-// few reports whether so many bytes would take the cores a tenth of a second or less, at the assumed cost.
-func (s *Speed) few(bytes int64) bool { return float64(bytes)/s.WriteBytes() <= 4*priorWrites*s.cores }
-
 func (s *Speed) bytesIn(d time.Duration) int64 {
 	return int64(s.PerSecond() * s.WriteBytes() * d.Seconds())
 }
@@ -156,38 +129,7 @@ func (s *Speed) timeFor(bytes int64) time.Duration {
 // The node cannot time its links or its backups. It finds their limit as TCP does: the window
 // starts small, grows with what has lately been finished in good time, and shrinks by the rest.
 func (s *Speed) Window() int64 {
-	return min(s.bytesIn(s.ahead()), int64(s.firstWindow()+s.finishedBytes))
-}
-
-// TookFrom notes who has signed a request that the node has taken.
-func (s *Speed) TookFrom(signer *wire.Signer, now time.Duration) {
-	if s.signer != nil && s.signer != signer {
-		s.aloneFrom = now + companyMemory
-	}
-	s.signer, s.alone = signer, now >= s.aloneFrom
-}
-
-// ahead returns how much work the node wants to hold. A busy node holds no more than it can finish by
-// the seal, so heavy publishers wait before their writes are taken, and not in front of light ones' writes.
-// One that is alone can only delay itself, and a longer queue keeps the cores busier. The same goes for a crowd with no heavy one.
-func (s *Speed) ahead() time.Duration {
-	most := s.interval * aheadPercent / 100
-	// A backfill shows in the load an epoch before the cores count as busy.
-	if s.alone || s.allLight || !s.busy() && (s.dueAt <= s.closeAt || s.load() < 1) {
-		return most
-	}
-	// It widens gradually after the main round, since a rush of writes would hold up that round, and reads.
-	// It narrows at a quarter of the pace of the work, since a node may be much slower than in the last epoch.
-	now, closeAt := s.changedAt, s.closeAt
-	if s.closedAt >= closeAt {
-		closeAt += s.interval
-	}
-	return min(most, (s.dueAt-s.closeAt)*fillPercent/100+max(0, min(now-s.closedAt, (closeAt-now)/4)))
-}
-
-// busy reports whether the cores have had jobs for much of the last epoch.
-func (s *Speed) busy() bool {
-	return s.dueAt > s.closeAt && s.busySeconds > s.cores*s.interval.Seconds()*busyPercent/100
+	return min(s.bytesIn(s.interval*aheadPercent/100), int64(s.firstWindow()+s.finishedBytes))
 }
 
 // firstWindow is half of the window that the assumed cost would give.

@@ -13,9 +13,9 @@ import (
 // far behind to say what the latest is.
 
 const (
-	// maxLagEpochs is how far behind a node may know itself to be and still
+	// maxLagBeats is how far behind a node may know itself to be and still
 	// serve reads of the latest epoch. It is also how far ahead a reader may wait.
-	maxLagEpochs = 2
+	maxLagBeats = 2
 	// minLag keeps a short epoch interval from making a busy node count as behind.
 	minLag = 2 * time.Second
 	// namedWait covers the gap between the primary's learning of an epoch, which
@@ -26,8 +26,10 @@ const (
 	refreshInterval = time.Second
 )
 
-// lagEpochs returns maxLagEpochs, or more if epochs are very short.
-func lagEpochs(interval time.Duration) uint64 { return max(maxLagEpochs, uint64(minLag/interval)) }
+// lagEpochs returns the epochs of maxLagBeats, or more if beats are very short.
+func lagEpochs(s *wire.Settings) uint64 {
+	return s.EpochsFor(max(maxLagBeats, uint64(minLag/s.EpochInterval)))
+}
 
 // Heard records that the sealers have sealed epoch, before or without Publish.
 func (s *Service) Heard(epoch uint64) { raise(&s.heard, epoch) }
@@ -45,7 +47,7 @@ func (s *Service) behind(v *view) bool { return v.empty() || s.heard.Load() > v.
 
 // overdue reports whether an epoch should have been published by now.
 func (s *Service) overdue(v *view) bool {
-	return v.hearsay || s.cfg.Now().Sub(v.published) > time.Duration(s.lagEpochs)*s.cfg.Settings.EpochInterval
+	return v.hearsay || s.cfg.Now().Sub(v.published) > time.Duration(s.lagEpochs)*s.cfg.Settings.SealGap()
 }
 
 // NeedsRefresh reports whether it is time to call Refresh.

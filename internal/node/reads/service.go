@@ -139,7 +139,7 @@ func New(cfg Config) (*Service, error) {
 	}
 	s := &Service{
 		cfg: cfg, params: key.Params(), checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
-		lagEpochs: lagEpochs(cfg.Settings.EpochInterval),
+		lagEpochs: lagEpochs(&cfg.Settings),
 		tail:      rootlog.NewTail(tailEpochs),
 		past:      newPast(),
 		lines:     newLines(cfg.Cores, cfg.MemoryBytes),

@@ -46,7 +46,7 @@ func (s *Service) mostWindowBytes() int64 { return s.cfg.MemoryBytes / 16 * wind
 func (s *Service) pack(state *epochState) *epochState {
 	sizeWith := func(pointBytes int) int { return len(state.cuts) * (8 + pointBytes*(2+len(s.params.Top))) }
 	size := sizeWith(wholePointBytes)
-	whole := int64(size)*int64(s.cfg.Settings.WindowEpochs) <= s.mostWindowBytes()/2
+	whole := int64(size)*int64(s.cfg.Settings.EpochsFor(s.cfg.Settings.WindowEpochs)) <= s.mostWindowBytes()/2
 	if !whole {
 		size = sizeWith(compressedPointBytes)
 	}

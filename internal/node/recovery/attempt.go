@@ -185,7 +185,7 @@ func (m *Manager) keepTarget(a *attempt) bool {
 	if plan.target == nil {
 		plan.target, plan.targetEpoch, plan.turnUntil = &a.state, m.epoch, now+earlyTurn
 	}
-	if !c.listed || !c.Follows() || c.state == Damaged || m.epoch-plan.targetEpoch > m.config.Settings.WindowEpochs/2 {
+	if !c.listed || !c.Follows() || c.state == Damaged || m.epoch-plan.targetEpoch > m.config.Settings.EpochsFor(m.config.Settings.WindowEpochs)/2 {
 		return false
 	}
 	if c.retryAt = now + retryWait; now < plan.turnUntil {

@@ -26,7 +26,7 @@ func (m *Manager) ReviewListings() (found []uint32) {
 	for _, c := range m.copies {
 		switch {
 		case c.listed:
-			c.listing = listing{freshUntil: m.epoch + freshEpochs}
+			c.listing = listing{freshUntil: m.epoch + m.config.Settings.EpochsFor(freshEpochs)}
 		case m.epoch < c.listing.freshUntil:
 			c.listing.released = true
 		case !c.disposable():

@@ -11,7 +11,7 @@ import (
 // This file asks the sealers for the cuts that replicas have logged, but whose seals they missed. A replica
 // stores those before it is repaired, and also if it has since been replaced (R9, R16).
 
-// missedEpochs is for how many epochs repairs wait for sealers that go on sealing, but do not name a past cut.
+// missedEpochs is for how many beats repairs wait for sealers that go on sealing, but do not name a past cut.
 // They wait on while no other node is known to have it, unless the shard needs them for a quorum.
 const missedEpochs = 8
 
@@ -70,7 +70,7 @@ func (m *Manager) AskMissed() []Job {
 		if w.asking, w.scarce = false, scarce; len(got) == len(epochs) {
 			w.giveUpAt = 0
 		} else if w.askAt = m.env.Now() + retryWait; w.giveUpAt == 0 {
-			w.giveUpAt = m.epoch + missedEpochs
+			w.giveUpAt = m.epoch + m.config.Settings.EpochsFor(missedEpochs)
 		}
 		for _, c := range m.copies {
 			if epoch, ok := asked[c]; ok {

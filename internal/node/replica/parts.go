@@ -105,7 +105,7 @@ func (r *Replica) AdmitPart(p *Part) {
 		return
 	}
 	if idEpoch := p.Txn.ID.Epoch; idEpoch < r.ids.from && idEpoch >= r.host.OldestID(r.epoch) {
-		r.wantIDs(idEpoch) // In the main round, that would cost the part its epoch.
+		r.wantIDs(idEpoch) // In the round, that would cost the part its epoch.
 	}
 	r.parts.add(p)
 }

@@ -63,7 +63,7 @@ func (p *Plans) Prepare(s *shards.Shard, phase pace.Phase) (closing bool) {
 		planOf(s).split.due, planOf(s).merge.due = splits, readyToMerge(s)
 	case !splits:
 		p.fetchNeighbour(s)
-	case phase == pace.Midway:
+	case phase == pace.Midway || planOf(s).split.at == nil:
 		p.chooseSplit(s)
 	}
 	return phase == pace.Closing

@@ -8,7 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
-// This file gets the writes of a failed primary into the sealers' interim seals.
+// This file gets the writes of a failed primary into the next seal.
 
 // rescueInterval is how often a shard that was taken over closes a batch, in its first epoch.
 const rescueInterval = 60 * time.Millisecond

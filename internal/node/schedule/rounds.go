@@ -13,9 +13,6 @@ import (
 
 // This file follows the seals, and closes batches in the rounds between them.
 
-// A seal that more than one in missedPart of a node's batches missed moves the main round.
-const missedPart = 50
-
 // Sealed lines the rounds up with a seal. The notice took some time to come,
 // which this node's clock tells if it is right; if not, the error is bounded.
 func (sc *Schedule) Sealed(m *wire.Notice) {
@@ -24,57 +21,50 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 		age = max(age, min(sc.env.Wall().Sub(root.Time), age+sc.session.Interval()/10))
 	}
 
-	expected, missed := 0, 0
+	missed := 0
 	for _, s := range sc.shards.All() {
 		if placeOf(s).expectedSeq == 0 {
 			continue
 		}
-		if expected++; s.State().Cut.Seq < placeOf(s).expectedSeq {
+		if s.State().Cut.Seq < placeOf(s).expectedSeq {
 			missed++
 		}
 		placeOf(s).expectedSeq = 0
 	}
 	sc.lateBatches += uint64(missed)
-	if missed*missedPart > expected {
-		sc.rounds.Missed()
-	}
-	sc.rounds.Sealed(sc.env.Now() - age)
-	sc.rounds.Noticed(sc.env.Now())
-	sc.Plan()
-}
-
-// HalfSealed follows the seal in the middle of a halved epoch.
-func (sc *Schedule) HalfSealed() {
-	sc.rounds.HalfSealed()
-	sc.Plan()
-}
-
-// Plan follows a seal that ends a round, and again the word on its parts if that comes later.
-func (sc *Schedule) Plan() {
-	if sc.parts.Halves() {
-		sc.rounds.Halve()
-	} else {
-		sc.rounds.EndHalf()
-	}
+	sc.sealedAt = sc.env.Now() - age
+	sc.rounds.Sealed(sc.sealedAt, sc.env.Now())
+	sc.enter(pace.Opening)
 	sc.restsUntil.Store(int64(sc.rounds.RestsUntil()))
 	sc.answerBy.Store(int64(sc.rounds.AnswerBy()))
 }
 
 // Due returns when Tick or TickRescue will have something to do.
-func (sc *Schedule) Due() time.Duration { return min(sc.rescue.due(), sc.rounds.Due()) }
-
-// Tick has the next pass close the shards whose time has come. Queueing is how long batches now wait for a core.
-func (sc *Schedule) Tick(queueing time.Duration) {
-	before := sc.rounds.Phase()
-	sc.rounds.Take(sc.env.Now(), queueing, sc.closeSoon)
-	phase := sc.rounds.Phase()
-	if phase == before {
-		return
+// An idle node is not woken for its rounds. The first write then finds one overdue.
+func (sc *Schedule) Due() time.Duration {
+	if sc.rounds.Idle() && !sc.reshaping {
+		return sc.rescue.due()
 	}
+	return min(sc.rescue.due(), sc.rounds.Due())
+}
+
+// Tick has the next pass close the shards whose time has come.
+func (sc *Schedule) Tick() {
+	before := sc.rounds.Phase()
+	sc.rounds.Take(sc.env.Now(), sc.closeSoon)
+	if phase := sc.rounds.Phase(); phase != before {
+		sc.enter(phase)
+	}
+}
+
+// enter has the parts, splits and merges take their steps for a phase.
+func (sc *Schedule) enter(phase pace.Phase) {
 	if phase == pace.Closing {
 		sc.parts.ReportBacklog()
 	}
+	sc.reshaping = false
 	for _, s := range sc.shards.Routes() {
+		sc.reshaping = sc.reshaping || s.State().SplitTo != 0 || s.State().Absorbs != nil
 		if phase == pace.Closing && sc.parts.MayOffer(s) {
 			sc.closeSoon(s, true)
 		}
@@ -93,23 +83,23 @@ func (sc *Schedule) Took(s *shards.Shard, bytes int) {
 		placeOf(s).warm = true
 		sc.closeSoon(s, false)
 	} else {
-		sc.rounds.Took(s, &placeOf(s).intake, bytes, sc.env.Now)
+		sc.rounds.Took(s, &placeOf(s).intake, bytes)
 	}
 }
 
 // TookPart is Took for a part.
-func (sc *Schedule) TookPart(s *shards.Shard) { sc.parts.Took(s) }
+func (sc *Schedule) TookPart(s *shards.Shard) { sc.parts.Count(s) }
 
 // closeSoon has the next pass close what a shard has gathered.
-func (sc *Schedule) closeSoon(s *shards.Shard, main bool) {
+func (sc *Schedule) closeSoon(s *shards.Shard, inRound bool) {
 	p := placeOf(s)
 	sc.rounds.Emptied(&p.intake)
-	partsDue := sc.parts.Due(s, main)
+	partsDue := sc.parts.Due(s, inRound)
 	if p.due = s.Leads() && (s.IntakeBytes() > 0 || partsDue); !p.due {
 		return
 	}
-	// A shard that has parts has had its main round ahead of the others.
-	if main && s.Head() != nil && !s.Offering() {
+	// A shard that has parts has had its round ahead of the others.
+	if inRound && s.Head() != nil && !s.Offering() {
 		p.expectedSeq = s.Head().Seq + 1
 	}
 	sc.shards.Touch(s)
@@ -133,7 +123,7 @@ func (sc *Schedule) CloseBatches(s *shards.Shard) {
 		s.PutOffKept()
 	}
 	p, closed := placeOf(s), false
-	if partWork, now := sc.parts.Next(s); p.due || now {
+	if partWork, now := sc.parts.Next(s, p.due); now {
 		before, batch := s.Head(), s.Close(partWork)
 		if closed = batch != nil; closed {
 			sc.batches++

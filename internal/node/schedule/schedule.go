@@ -1,4 +1,4 @@
-// Package schedule decides when a primary closes what it has taken into a batch, so that the batch makes the next seal.
+// Package schedule decides when a primary closes what it has taken into a batch, which is once for each beat and each offbeat.
 //
 // It is all that a node knows of when seals come. The rest of the node tells it what has happened, and asks it
 // where in the epoch they are. The arithmetic is that of [pace.Rounds].
@@ -19,13 +19,12 @@ import (
 
 // Parts says when the parts of transactions go into a batch. See txn.Flow.
 type Parts interface {
-	Took(s *shards.Shard)
+	Count(s *shards.Shard)
 	MayOffer(s *shards.Shard) bool
-	Due(s *shards.Shard, mainRound bool) bool
-	Next(s *shards.Shard) (work int, now bool)
+	Due(s *shards.Shard, inRound bool) bool
+	Next(s *shards.Shard, writesDue bool) (work int, now bool)
 	Closed(s *shards.Shard, batch *replica.Batch)
 	ReportBacklog()
-	Halves() bool
 }
 
 // Reshapes has the batches that split and merge shards. See reshape.Plans.
@@ -65,6 +64,8 @@ type Schedule struct {
 	followers Followers
 	feed      func(*shards.Shard, *replica.Batch) // that of the followers, bound once
 
+	reshaping            bool // a shard is to split or merge
+	sealedAt             time.Duration
 	rescue               rescue
 	restsUntil, answerBy atomic.Int64
 	batches, lateBatches uint64
@@ -94,41 +95,27 @@ func (sc *Schedule) Batches() (closed, late uint64) { return sc.batches, sc.late
 // Phase returns how far the epoch had come at the last tick.
 func (sc *Schedule) Phase() pace.Phase { return sc.rounds.Phase() }
 
-// SealedAt returns the time of the last seal, or when one was due.
-func (sc *Schedule) SealedAt() time.Duration { return sc.rounds.SealedAt() }
-
-// Near reports whether the main round has begun, or is about to.
-func (sc *Schedule) Near() bool { return sc.rounds.Near(sc.env.Now()) }
-
-// Gathering reports whether batches are worth keeping from the log and the cores until the next tick, for company.
-func (sc *Schedule) Gathering() bool { return sc.rounds.Gathering(sc.env.Now()) }
+// SealedAt returns the time of the last seal that the node has heard of.
+func (sc *Schedule) SealedAt() time.Duration { return sc.sealedAt }
 
 // Ends reports, once in an epoch of many writes, that nothing which is computed from now on will make the seal.
 func (sc *Schedule) Ends() bool { return sc.rounds.Ends(sc.env.Now()) }
 
-// Rest returns the time until the main round, if that can take all the epoch's writes,
-// and otherwise zero. Any goroutine may call it.
+// Rest returns the time until the next round that is worth a sender's waiting, if that
+// can take all the writes that come until then, and otherwise zero. Any goroutine may call it.
 func (sc *Schedule) Rest() time.Duration {
-	return max(0, time.Duration(sc.restsUntil.Load())-sc.env.Now())
+	until, gap := time.Duration(sc.restsUntil.Load()), sc.session.Settings().SealGap()
+	rest := until - sc.env.Now()
+	if until != 0 && rest < gap/10 {
+		rest += gap
+	}
+	return max(0, rest)
 }
 
 // Leeway returns how long the answers of the last seal may still wait. Any goroutine may call it.
 func (sc *Schedule) Leeway() time.Duration {
 	return max(0, time.Duration(sc.answerBy.Load())-sc.env.Now())
 }
-
-// Logged tells how long an append to the node's log took.
-func (sc *Schedule) Logged(took time.Duration) { sc.rounds.Logged(took) }
-
-// Attested tells that a batch of s has been attested.
-func (sc *Schedule) Attested(s *shards.Shard) {
-	if placeOf(s).expectedSeq != 0 {
-		sc.rounds.Attested(sc.env.Now())
-	}
-}
-
-// Answered tells that the writes of the last regular seal have their answers.
-func (sc *Schedule) Answered() { sc.rounds.Answered(sc.env.Now()) }
 
 // NewGeneration tells that s has one. It stays warm only with the same primary.
 func (sc *Schedule) NewGeneration(s *shards.Shard, samePrimary bool) {

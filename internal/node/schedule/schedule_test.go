@@ -15,13 +15,12 @@ import (
 // plain stands in for the parts and the reshapes of a node that has neither.
 type plain struct{}
 
-func (plain) Took(*shards.Shard)                                       {}
+func (plain) Count(*shards.Shard)                                      {}
 func (plain) MayOffer(*shards.Shard) bool                              { return false }
 func (plain) Due(*shards.Shard, bool) bool                             { return false }
-func (plain) Next(*shards.Shard) (int, bool)                           { return 0, false }
+func (plain) Next(_ *shards.Shard, due bool) (int, bool)               { return 0, due }
 func (plain) Closed(*shards.Shard, *replica.Batch)                     {}
 func (plain) ReportBacklog()                                           {}
-func (plain) Halves() bool                                             { return false }
 func (plain) Prepare(*shards.Shard, pace.Phase) bool                   { return false }
 func (plain) Imminent(*shards.Shard) bool                              { return false }
 func (plain) Sample(*shards.Shard, *store.Version, *replica.Batch)     {}
@@ -46,7 +45,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{Node: nodetest.New(t)}
 	r.shard = r.Serve(nodetest.State(0, nodetest.Self))
 	r.schedule = New(Config{
-		Env: r.Env, Session: r.Session, Shards: r.Shards, Rounds: pace.NewRounds[*shards.Shard](pace.NewSpeed(nodetest.Interval, 1)),
+		Env: r.Env, Session: r.Session, Shards: r.Shards, Rounds: pace.NewRounds[*shards.Shard](pace.NewSpeed(nodetest.Interval, 1), nodetest.Interval/2, 0),
 		Parts: plain{}, Reshapes: plain{}, Followers: r,
 	})
 	r.schedule.Sealed(r.Notice())
@@ -66,18 +65,18 @@ func (r *rig) closes() time.Duration {
 			return r.Time - began
 		}
 		r.Time += machine.TickInterval
-		r.schedule.Tick(0)
+		r.schedule.Tick()
 		r.schedule.TickRescue()
 	}
 }
 
-func TestOnlyAPrimarysFirstWriteGoesBeforeTheMainRound(t *testing.T) {
+func TestOnlyAPrimarysFirstWriteGoesBeforeTheRound(t *testing.T) {
 	r := newRig(t)
 	if wait := r.closes(); wait != 0 {
 		t.Errorf("the first waited for %v", wait)
 	}
-	if wait := r.closes(); wait < nodetest.Interval/2 || wait >= nodetest.Interval || r.schedule.Phase() != pace.Closing {
-		t.Errorf("the second waited for %v, want until the main round", wait)
+	if wait := r.closes(); wait == 0 || wait >= nodetest.Interval/2 || r.schedule.Phase() != pace.Closing {
+		t.Errorf("the second waited for %v, want until the round", wait)
 	}
 	r.schedule.Sealed(r.Notice())
 	if closed, late := r.schedule.Batches(); closed != 2 || late != 1 {

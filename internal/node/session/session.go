@@ -61,8 +61,8 @@ func (s *Session) Settings() *wire.Settings { return &s.settings }
 // Interval returns the time between two regular seals.
 func (s *Session) Interval() time.Duration { return s.settings.EpochInterval }
 
-// EpochsIn returns how many whole intervals fit in d.
-func (s *Session) EpochsIn(d time.Duration) uint64 { return uint64(d / s.settings.EpochInterval) }
+// EpochsIn returns how many epochs may be sealed in d.
+func (s *Session) EpochsIn(d time.Duration) uint64 { return uint64(d / s.settings.SealGap()) }
 
 // Informed reports whether a sealer's notice has come since this boot.
 func (s *Session) Informed() bool { return s.informed }
@@ -96,6 +96,9 @@ func (s *Session) BeatOf(epoch uint64) uint64 { return s.interims.BeatOf(epoch, 
 
 // Interim reports whether the newest notice was of an interim seal.
 func (s *Session) Interim() bool { return s.interim }
+
+// HalfBeat reports whether the newest epoch took half a beat, as an offbeat and the beat after it do.
+func (s *Session) HalfBeat() bool { return s.epoch > 0 && len(s.interims.From(s.epoch-1)) > 0 }
 
 // JudgedLag returns that of the newest notice. Any goroutine may call it.
 func (s *Session) JudgedLag() uint64 { return s.judgedLag.Load() }

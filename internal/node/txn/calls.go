@@ -2,6 +2,7 @@ package txn
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -10,9 +11,13 @@ import (
 
 // This file tells the leading sealer which parts wait here, and takes its word on which to offer (T10).
 
-// ReportBacklog comes as the main round begins, so the leader has it even if all the round's offers are late.
+// ReportBacklog comes as the round begins, so the leader has it even if all the round's offers are late.
 func (f *Flow) ReportBacklog() {
-	if f.told = nil; f.all.unanswered.Work == 0 {
+	// The leader times the epoch's offers from this report, so one that has had some gets no second.
+	if f.toldIn == f.session.Epoch() && len(f.told) > 0 && slices.ContainsFunc(f.shards.Routes(), func(s *shards.Shard) bool { return partsOf(s).seq != 0 }) {
+		return
+	}
+	if f.told, f.toldIn = nil, f.session.Epoch(); f.all.unanswered.Work == 0 {
 		return
 	}
 	var waiting []*shards.Shard
@@ -23,9 +28,8 @@ func (f *Flow) ReportBacklog() {
 	}
 	room := f.budget.Allows(math.MaxInt32)
 	backlog, senders := &wire.Backlog{Home: f.session.Home(), Room: uint32(room), WasLate: f.budget.WasLate()}, replica.Senders{}
-	backlog.Cramped, backlog.Slow = f.rounds.Cramped(), f.rounds.NeedsWholeEpochs()
 	for i, s := range waiting {
-		backlog.Slow = backlog.Slow || partsOf(s).pace.Early(f.session.Epoch())
+		backlog.Slow = backlog.Slow || f.slow(s)
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
 		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, f.budget.Share(s.FreeWork(), f.all.freeWork))
 	}
@@ -36,26 +40,20 @@ func (f *Flow) ReportBacklog() {
 		}
 	}
 	backlog.LateRoom = uint32(f.budget.AllowsIfLate(room, work))
-	f.session.Report().Backlog, f.told, f.toldRoom = backlog, backlog.Parts, room
+	f.session.Report().Backlog, f.told = backlog, backlog.Parts
 }
 
-// Called takes a sealer's word on which parts to offer. It reports whether
-// that has come after the seal that it follows, so that the round must be planned again.
-func (f *Flow) Called(from wire.Peer, m *wire.Turns) (replan bool) {
-	if from != f.session.Home() || m.Epoch < f.sealedEpoch || m.Epoch > f.session.Epoch()+f.session.Settings().JudgedLag() {
-		return false
+// Called takes a sealer's word on which parts to offer.
+func (f *Flow) Called(from wire.Peer, m *wire.Turns) {
+	if from == f.session.Home() && m.Epoch >= f.session.Epoch() && m.Epoch <= f.session.Epoch()+f.session.Settings().JudgedLag() {
+		f.calls = *m
+		f.passCalls()
 	}
-	f.calls = *m
-	f.passCalls()
-	return m.Epoch == f.session.Epoch()
 }
 
-// Halves reports whether that word gives the coming epoch a seal in its middle.
-func (f *Flow) Halves() bool { return f.calls.Halved }
-
-// renewCalls follows a seal that ends a round, once that has moved the budget.
+// renewCalls follows a seal, once that has moved the budget.
 func (f *Flow) renewCalls() {
-	if f.sealedEpoch = f.session.Epoch(); f.calls.Epoch == 0 {
+	if f.calls.Epoch == 0 {
 		return
 	}
 	if f.calls.Epoch < f.session.Epoch() {
@@ -81,7 +79,6 @@ func (f *Flow) passCalls() {
 		of[id] = replica.Incomplete
 	}
 	f.budget.Reserve(called, queued)
-	f.rounds.Called(called, queued > 0 && called >= min(room, f.toldRoom))
 	for _, s := range f.shards.All() {
 		s.SetTurns(replica.Turns{Of: of, Full: called >= room || m.Crowded})
 		f.Count(s)

@@ -2,14 +2,14 @@ package txn
 
 import (
 	"slices"
+	"time"
 
-	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
-// This file fits the parts of transactions into the main round (T2).
+// This file fits the parts of transactions into the rounds (T2).
 
 // Count brings the rounds and the window up to date with the parts of s.
 //
@@ -25,7 +25,7 @@ func (f *Flow) Count(s *shards.Shard) {
 	all.backlog = all.backlog.Plus(1, own.backlog).Plus(-1, was.backlog)
 	all.unanswered, *was = all.unanswered.Plus(1, own.unanswered).Plus(-1, was.unanswered), own
 	assert.That(all.freeWork >= 0 && all.backlog.Work >= 0 && all.unanswered.Work >= 0, "the node's parts are the sum of its shards'")
-	f.rounds.Defer(f.budget.Allows(all.backlog.Work))
+	f.rounds.HasParts(all.unanswered.Work > 0)
 	// However slow the node, one transaction must have room for all its parts at once.
 	free := min(all.unanswered.Work, max(f.budget.Allows(f.rounds.Capacity()), replica.MaxTxnWork))
 	f.allowance.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
@@ -34,41 +34,32 @@ func (f *Flow) Count(s *shards.Shard) {
 // MayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
 // that is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (f *Flow) MayOffer(s *shards.Shard) bool {
-	if f.rounds.Halved() && f.tooSlowForRounds(s) {
-		return false // It would be late, and still busy as the next whole epoch began.
+	if f.slow(s) && f.session.Settings().SealGap() < f.session.Interval() && (f.session.Interim() || !f.rounds.Noticed()) {
+		return false // It would be late, and still busy as the next whole beat began.
 	}
 	return s.Unanswered().Work > 0 && !f.reshapes(s)
 }
 
-func (f *Flow) tooSlowForRounds(s *shards.Shard) bool {
-	return partsOf(s).pace.Early(f.session.Epoch()) || f.rounds.DiskOutlastsRounds()
+// slow reports whether the offers of s need the whole time from one beat to the next.
+func (f *Flow) slow(s *shards.Shard) bool {
+	return partsOf(s).pace.Slow(f.session.Epoch()) || f.passage.Outlasts(f.session.Settings().SealGap())
 }
 
-// offersEarly reports whether s is to close its parts now, without waiting for the main round.
-func (f *Flow) offersEarly(s *shards.Shard) bool {
-	return f.tooSlowForRounds(s) && f.rounds.Phase() == pace.Opening && f.MayOffer(s)
-}
+// Logged tells how long an append to the node's log took.
+func (f *Flow) Logged(took time.Duration) { f.passage.Logged(took) }
 
-// Took follows the admission of a part to s.
-func (f *Flow) Took(s *shards.Shard) {
-	if f.Count(s); f.offersEarly(s) {
-		f.shards.Touch(s)
-	}
-}
-
-// Due reports whether the next batch of s is to have its parts. The main round makes that so, if it may offer.
-func (f *Flow) Due(s *shards.Shard, mainRound bool) bool {
+// Due reports whether the next batch of s is to have its parts. The round makes that so, if it may offer.
+func (f *Flow) Due(s *shards.Shard, inRound bool) bool {
 	t := partsOf(s)
-	t.due = t.due || mainRound && f.MayOffer(s)
+	t.due = t.due || inRound && f.MayOffer(s)
 	return t.due
 }
 
 // Next returns how much work of free parts the batch that s closes next is to have, which is zero only if it is
-// to have no parts at all. It also reports whether the parts want that batch closed now.
-func (f *Flow) Next(s *shards.Shard) (work int, now bool) {
-	early := f.offersEarly(s)
-	if !early && !partsOf(s).due || !s.MayClose() {
-		return 0, false
+// to have no parts at all. It is told whether writes are due, and reports whether that batch is to be closed now.
+func (f *Flow) Next(s *shards.Shard, writesDue bool) (work int, now bool) {
+	if !partsOf(s).due || !s.MayClose() {
+		return 0, writesDue
 	}
 	if f.returning() {
 		f.shards.Touch(s) // Those of the last batch are on their way back.
@@ -77,12 +68,12 @@ func (f *Flow) Next(s *shards.Shard) (work int, now bool) {
 	if s.PlainGoesFirst() {
 		return 0, true
 	}
-	// Others' plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
-	if t := partsOf(s); !early && !t.yielded && s.IntakeBytes() > 0 && f.rounds.Cramped() {
+	// Plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
+	if t := partsOf(s); !t.yielded && s.IntakeBytes() > 0 && !f.slow(s) {
 		t.yielded = true
 		return 0, true
 	}
-	partsOf(s).due, partsOf(s).early = false, early
+	partsOf(s).due = false
 	return max(1, f.budget.Share(s.FreeWork(), f.all.freeWork)), true
 }
 
@@ -96,39 +87,32 @@ func (f *Flow) Closed(s *shards.Shard, batch *replica.Batch) {
 // NewGeneration forgets the batch that had the parts of s, since no seal can take it now.
 func (f *Flow) NewGeneration(s *shards.Shard) { partsOf(s).seq = 0 }
 
-// Sealed learns from a notice which batches with parts were in time, and reports whether its seal ends a round.
-// Of the interim seals only the one in the middle of a halved epoch does. Any other gives offers no fair chance.
-func (f *Flow) Sealed() (endsRound bool) {
-	endsRound = !f.session.Interim() || f.calls.Epoch == f.session.Epoch()
+// Sealed learns from a notice, of a seal that is so old, which batches with parts were in time.
+func (f *Flow) Sealed(age time.Duration) {
+	f.passage.Noticed(age)
+	called := f.calls.Epoch == f.session.Epoch() // A node that has told of no part gets no calls.
 	timely := func(s *shards.Shard) bool {
-		unchecked := f.calls.Epoch == f.session.Epoch() && slices.Contains(f.calls.Unchecked, s.Shard())
-		return s.State().Cut.Seq >= partsOf(s).seq && !unchecked
+		return s.State().Cut.Seq >= partsOf(s).seq && (!called || !slices.Contains(f.calls.Unchecked, s.Shard()))
 	}
-	offered := false
 	for _, s := range f.shards.Routes() {
-		if partsOf(s).seq != 0 && endsRound {
+		if partsOf(s).seq != 0 {
 			f.budget.Note(partsOf(s).work, timely(s))
-			offered = true
 		}
 	}
-	if offered && f.calls.Epoch == f.session.Epoch() {
-		f.rounds.Timed(int(f.calls.TimeFor))
-	}
-	// A node that has told of no part gets no calls.
-	if m := &f.calls; endsRound && (m.Epoch != f.session.Epoch() || f.budget.HadTimeFor(int(m.TimeFor))) {
-		f.rounds.Ease()
+	if called {
+		f.budget.HadTimeFor(int(f.calls.TimeFor))
 	}
 	cut := f.budget.Sealed()
 	for _, s := range f.shards.Routes() {
 		t := partsOf(s)
-		if t.seq != 0 && endsRound && !t.early && !cut {
+		if t.seq != 0 && !cut && !f.slow(s) {
 			t.pace.Sealed(f.session.Epoch(), timely(s))
 		}
-		// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
-		t.seq, t.due, t.yielded = 0, false, false
+		// Parts of a round that were closed only now would hold up the shard for a whole epoch.
+		// A slow shard's go with the first batch after the notice, since each append before theirs takes long.
+		if t.seq, t.due, t.yielded = 0, f.slow(s) && f.MayOffer(s), false; t.due {
+			f.shards.Touch(s)
+		}
 	}
-	if endsRound {
-		f.renewCalls()
-	}
-	return endsRound
+	f.renewCalls()
 }

@@ -13,19 +13,11 @@ import (
 	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
-// Rounds is the node's clock of main rounds, as far as parts depend on it or move it. See pace.Rounds.
+// Rounds is the node's clock of rounds, as far as parts depend on it or move it. See pace.Rounds.
 type Rounds interface {
-	Phase() pace.Phase
 	Capacity() int
-	Halved() bool
-	Cramped() bool
-	DiskOutlastsRounds() bool
-	NeedsWholeEpochs() bool
-
-	Defer(work int)
-	Called(work int, full bool)
-	Ease()
-	Timed(work int)
+	Noticed() bool
+	HasParts(has bool)
 }
 
 // Config describes a Flow.
@@ -51,16 +43,15 @@ type Flow struct {
 	reshapes  func(*shards.Shard) bool
 	returning func() bool
 
-	budget *pace.Budget
-	all    loads // of all shards
+	budget  *pace.Budget
+	passage pace.Passage
+	all     loads // of all shards
 
-	// told is the last backlog that the leading sealer was told of, and toldRoom the room that went with it.
-	told     []wire.WaitingPart
-	toldRoom int
-	// calls is that sealer's word on which parts to offer. It is empty unless it is of sealedEpoch, or the coming one.
+	// told is the last backlog that the leading sealer was told of.
+	told   []wire.WaitingPart
+	toldIn uint64 // the newest epoch then
+	// calls is that sealer's word on which parts to offer. It is empty unless it is of the newest epoch, or the coming one.
 	calls wire.Turns
-	// sealedEpoch is that of the last seal that ended a round.
-	sealedEpoch uint64
 }
 
 type loads struct {
@@ -73,12 +64,11 @@ type standing struct {
 	pace      pace.Offers
 	contested offers.Contested
 	counted   loads
-	due       bool // the next batch is that of the main round, and is to have them
+	due       bool // the next batch is that of the round, and is to have them
 	yielded   bool // a batch of plain writes has gone before them
 	// seq, unless zero, is the batch that has them, and work what they make.
-	seq   uint64
-	work  int
-	early bool
+	seq  uint64
+	work int
 }
 
 var partsOf = shards.NewLocal[standing]()
@@ -87,6 +77,6 @@ var partsOf = shards.NewLocal[standing]()
 func NewFlow(c Config) *Flow {
 	return &Flow{
 		session: c.Session, shards: c.Shards, rounds: c.Rounds, allowance: c.Allowance, reshapes: c.Reshapes, returning: c.Returning,
-		budget: pace.NewBudget(c.Session.Interval(), c.Cores),
+		budget: pace.NewBudget(c.Session.Settings().SealGap(), c.Cores),
 	}
 }

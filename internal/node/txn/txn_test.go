@@ -24,32 +24,32 @@ func newRig(t *testing.T) *rig {
 	r := &rig{Node: nodetest.New(t)}
 	r.shard = r.Serve(nodetest.State(0, nodetest.Self))
 	r.flow = NewFlow(Config{
-		Session: r.Session, Shards: r.Shards, Rounds: pace.NewRounds[int](pace.NewSpeed(nodetest.Interval, 1)), Cores: 1, Allowance: new(pace.Allowance),
+		Session: r.Session, Shards: r.Shards, Rounds: pace.NewRounds[int](pace.NewSpeed(nodetest.Interval, 1), nodetest.Interval/2, 0), Cores: 1, Allowance: new(pace.Allowance),
 		Reshapes: func(*shards.Shard) bool { return r.reshapes }, Returning: func() bool { return r.returning },
 	})
 	r.part = r.Write("k").AsPart()
 	r.shard.AdmitPart(&replica.Part{Txn: r.part})
-	r.flow.Took(r.shard)
+	r.flow.Count(r.shard)
 	return r
 }
 
-func TestT2PartsWaitForTheMainRoundAndNoLonger(t *testing.T) {
+func TestT2PartsWaitForTheRoundAndNoLonger(t *testing.T) {
 	r := newRig(t)
-	if work, now := r.flow.Next(r.shard); work != 0 || now {
-		t.Fatalf("before the main round got %d, %v", work, now)
+	if work, now := r.flow.Next(r.shard, false); work != 0 || now {
+		t.Fatalf("before the round got %d, %v", work, now)
 	}
 	r.flow.Due(r.shard, true)
 	r.returning = true
-	if work, now := r.flow.Next(r.shard); work != 0 || now {
+	if work, now := r.flow.Next(r.shard, false); work != 0 || now {
 		t.Fatalf("while parts are on their way back got %d, %v", work, now)
 	}
 	r.returning = false
-	if work, now := r.flow.Next(r.shard); work < replica.WorkOf(r.part) || !now {
-		t.Fatalf("in the main round got %d, %v", work, now)
+	if work, now := r.flow.Next(r.shard, false); work < replica.WorkOf(r.part) || !now {
+		t.Fatalf("in the round got %d, %v", work, now)
 	}
 	r.flow.Due(r.shard, true)
 	r.Seal()
-	if !r.flow.Sealed() || r.flow.Due(r.shard, false) {
+	if r.flow.Sealed(0); r.flow.Due(r.shard, false) {
 		t.Error("parts that missed their round would hold up the next epoch")
 	}
 }
@@ -77,11 +77,11 @@ func TestT10TheHomeIsToldOfPartsAndOnlyItsWordCounts(t *testing.T) {
 	if r.flow.ReportBacklog(); len(r.Session.Report().Backlog.Parts) != 1 {
 		t.Errorf("it told of %+v, want one part", r.Session.Report().Backlog)
 	}
-	word := &wire.Turns{Epoch: r.Session.Epoch(), Halved: true}
-	if r.flow.Called(wire.Sealer(2), word) || r.flow.Halves() {
+	word := &wire.Turns{Epoch: r.Session.Epoch(), Crowded: true}
+	if r.flow.Called(wire.Sealer(2), word); r.flow.calls.Crowded {
 		t.Error("it took another sealer's word")
 	}
-	if !r.flow.Called(r.Session.Home(), word) || !r.flow.Halves() {
+	if r.flow.Called(r.Session.Home(), word); !r.flow.calls.Crowded {
 		t.Error("it did not take its home's")
 	}
 }

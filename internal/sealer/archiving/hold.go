@@ -11,7 +11,7 @@ import (
 // This file has the one rule for ending a hold before its time. Epochs that are given up may be lost for good, so the hold
 // ends only if that gives some machine room which it needs, and nothing gentler would. See journal/who-ends-the-hold.md.
 
-// staleEpochs is by how many epochs a measurement may be behind. It is made in one, and reported in the next.
+// staleEpochs is by how many beats a measurement may be behind. It is made in one, and reported in the next.
 const staleEpochs = health.FreshEpochs + 1
 
 // Copies says which former holders of shards could go. A health.Tracker is one.
@@ -95,7 +95,7 @@ func (j *Judge) Review(s *ledger.State, copies Copies) Verdict {
 // describes reports whether b is recent, and most of what it measured is still held. An earlier hold's is not.
 func (b *burden) describes(s *ledger.State) bool {
 	start := s.WindowStart()
-	return b.Epochs.End+staleEpochs >= start+s.HeldEpochs && 2*start < b.Epochs.First+b.Epochs.End
+	return b.Epochs.End+s.EpochsIn(staleEpochs) >= start+s.HeldEpochs && 2*start < b.Epochs.First+b.Epochs.End
 }
 
 // predatesRelease reports whether b counts a shard that p has since been let delete. That room may be all that it needs.

@@ -10,39 +10,39 @@ import (
 
 const interval, tick = 2 * time.Second, 20 * time.Millisecond
 
-// lead makes every seal that is due from one time to another, and counts them by kind. It calls each at every tick.
-func lead(c *cadence.Cadence, from, to time.Duration, each func(now time.Duration)) map[cadence.Kind]int {
-	made := map[cadence.Kind]int{}
-	for now := from; now < to; now += tick {
-		each(now)
-		if kind := c.Outlook(false, now).Due; kind != cadence.None {
-			made[kind]++
-			c.Tried(kind, true, now)
-			c.Sealed(kind != cadence.Regular, true, now)
-		}
-	}
-	return made
+func started(interval time.Duration) *cadence.Cadence {
+	c := cadence.New(&wire.Settings{EpochInterval: interval})
+	c.Start(interval)
+	return c
 }
 
-func TestFaultsAddABoundedNumberOfSealsAndMoveNoRegularOne(t *testing.T) {
-	report := func(r wire.Report, nodes int) func(*cadence.Cadence, time.Duration) {
-		return func(c *cadence.Cadence, now time.Duration) { c.Hear(wire.Node(1+int(now/tick)%nodes), &r, now) }
-	}
+func TestSealsAreDueOnlyOnBeatsAndOffbeats(t *testing.T) {
 	for name, test := range map[string]struct {
-		event  func(*cadence.Cadence, time.Duration)
-		epochs int // of ten, that are hurried
+		interval        time.Duration
+		waiting, whole  bool
+		offbeatsOffered int
 	}{
-		"calm":                  {report(wire.Report{}, 1), 0},
-		"faults without end":    {(*cadence.Cadence).Fault, 4},
-		"a backup relieves":     {report(wire.Report{Relieves: true}, 1), 1},
-		"one slow disk":         {report(wire.Report{SlowDisk: true}, 1), 4},
-		"slow disks under load": {report(wire.Report{SlowDisk: true}, 2), 1},
+		"cuts wait":     {interval, true, false, 10},
+		"none waits":    {interval, false, false, 10},
+		"whole beats":   {interval, true, true, 0},
+		"a short epoch": {10 * tick, true, false, 0},
 	} {
-		c := cadence.New(interval)
-		c.Start(interval)
-		made := lead(c, interval, 11*interval, func(now time.Duration) { test.event(c, now) })
-		if got := made[cadence.Hurried]; made[cadence.Regular] != 10 || got < 3*test.epochs || got > 4*test.epochs {
-			t.Errorf("%s: %d regular and %d hurried seals, want 10, and three or four in each of %d epochs", name, made[cadence.Regular], got, test.epochs)
+		c, due := started(test.interval), map[cadence.Kind]int{}
+		for now := test.interval; now < 11*test.interval; now += tick {
+			kind := c.Outlook(test.whole, now).Due
+			if kind == cadence.None {
+				continue
+			}
+			if due[kind]++; kind == cadence.Beat && now%test.interval != 0 || kind == cadence.Offbeat && now%test.interval != test.interval/2 {
+				t.Errorf("%s: kind %d is due at %v", name, kind, now)
+			}
+			made := kind == cadence.Beat || test.waiting
+			if c.Tried(kind, made, now); made {
+				c.Sealed(kind == cadence.Offbeat, true, now)
+			}
+		}
+		if due[cadence.Beat] != 10 || due[cadence.Offbeat] != test.offbeatsOffered {
+			t.Errorf("%s: %d beats and %d offbeats were due, want 10 and %d", name, due[cadence.Beat], due[cadence.Offbeat], test.offbeatsOffered)
 		}
 	}
 }
@@ -52,25 +52,31 @@ func TestOnlyAVeryLateSealMovesTheRhythm(t *testing.T) {
 		interval / 8: {interval / 8, 2 * interval},
 		interval / 2: {0, 2*interval + interval/2},
 	} {
-		c, now := cadence.New(interval), interval+late
-		c.Start(interval)
+		c, now := started(interval), interval+late
 		backdate := c.Outlook(false, now).Backdate
-		c.Tried(cadence.Regular, true, now)
+		c.Tried(cadence.Beat, true, now)
 		c.Sealed(false, true, now+tick)
-		if next := c.Outlook(false, now).RegularAt; backdate != want.backdate || next != want.next {
+		if next := c.Outlook(false, now).BeatAt; backdate != want.backdate || next != want.next {
 			t.Errorf("a seal %v late is dated back by %v, and the next is due at %v, want %v", late, backdate, next, want)
 		}
 	}
 }
 
 func TestANewLeaderKeepsTheRhythmButFirstHearsTheHomes(t *testing.T) {
-	c := cadence.New(interval)
+	c := started(interval)
 	c.Sealed(false, false, interval)
-	if got := c.Outlook(true, interval+interval/2); got.Due != cadence.Half || got.RegularAt != 2*interval {
-		t.Errorf("half way through a halved epoch, the outlook is %+v", got)
+	if got := c.Outlook(false, interval+interval/2); got.Due != cadence.Offbeat || got.BeatAt != 2*interval {
+		t.Errorf("half way between two beats, the outlook is %+v", got)
+	}
+	if got := c.Outlook(false, 2*interval-5*tick); got.Due != cadence.None {
+		t.Errorf("just before the beat, the outlook is %+v", got)
+	}
+	c.Sealed(true, false, interval+interval/2)
+	if got := c.Outlook(false, interval+interval/2); got.Due != cadence.None {
+		t.Errorf("after another leader's offbeat, the outlook is %+v", got)
 	}
 	c.TookOver(2 * interval)
-	if at, after := c.Outlook(false, 2*interval).Due, c.Outlook(false, 2*interval+5*tick).Due; at != cadence.None || after != cadence.Regular {
-		t.Errorf("kind %d is due at a takeover, and %d soon after, want none and a regular one", at, after)
+	if at, after := c.Outlook(false, 2*interval).Due, c.Outlook(false, 2*interval+5*tick).Due; at != cadence.None || after != cadence.Beat {
+		t.Errorf("kind %d is due at a takeover, and %d soon after, want none and a beat", at, after)
 	}
 }

@@ -367,7 +367,7 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 
 // keepsUp reports whether a node that is up holds a shard's sealed cut.
 func (n *node) keepsUp(s *ledger.State, shard *ledger.Shard) bool {
-	return n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch
+	return n.ready(shard.Shard) && s.BeatsSince(n.epoch) <= silentEpochs
 }
 
 // FirstWithQuorum returns one shard that has two healthy members, or none. It says only how many that has.

@@ -151,7 +151,7 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 	for i := range status.Shards {
 		sum := &status.Shards[i]
 		shard := s.Shard(sum.Shard)
-		holders := t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs))
+		holders := t.holders(s, shard, s.BeatsAgo(silentEpochs))
 		holders = slices.DeleteFunc(holders, func(h holder) bool { return s.Node(h.id).Standing == ledger.Gone })
 		eachEpoch(s, sum.Shard, holders, func(e *wire.ScarceEpoch) {
 			// A former holder may stay unsure for good.
@@ -196,7 +196,7 @@ func (t *Tracker) Scarce(s *ledger.State, p wire.Peer) *wire.Scarce {
 		return found
 	}
 	for _, number := range s.Node(p).Holds {
-		holders := t.holders(s, s.Shard(number), s.Epoch-min(s.Epoch, FreshEpochs))
+		holders := t.holders(s, s.Shard(number), s.BeatsAgo(FreshEpochs))
 		own := slices.IndexFunc(holders, func(h holder) bool { return h.id == p })
 		if own < 0 {
 			continue
@@ -270,7 +270,7 @@ func (t *Tracker) Uncopied(s *ledger.State, r *wire.UncopiedRequest) *wire.Uncop
 		if shard == nil {
 			continue
 		}
-		count := copies(t.holders(s, shard, max(r.Epoch, s.Epoch-min(s.Epoch, silentEpochs))), func(h holder) bool {
+		count := copies(t.holders(s, shard, max(r.Epoch, s.BeatsAgo(silentEpochs))), func(h holder) bool {
 			h.untold = nil // The request says who has heard of the pin. The others speak only for the window.
 			e := wire.ScarceEpoch{Epoch: r.Epoch, Pinned: r.PinnedBy != 0 && h.epoch >= r.PinnedBy}
 			return (e.Pinned || r.Epoch >= s.WindowStart()) && h.proves(&e) == has

@@ -65,7 +65,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	for i, record := range s.Nodes {
 		if record != nil {
 			n, up := t.up(s, record.ID)
-			recovering[i] = up && n.recoveringAt > 0 && s.Epoch <= n.recoveringAt+helpEpochs
+			recovering[i] = up && n.recoveringAt > 0 && s.BeatsSince(n.recoveringAt) <= helpEpochs
 		}
 	}
 	for _, shard := range s.Shards {

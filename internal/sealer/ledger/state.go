@@ -243,3 +243,11 @@ func (s *State) Walk(c *codec.C) {
 func (s *State) EpochsIn(seals uint64) uint64 {
 	return max(seals, s.Epoch-s.Interims.Back(s.Epoch, seals))
 }
+
+// BeatsAgo returns the earliest epoch since which no more than so many regular seals have come.
+func (s *State) BeatsAgo(beats uint64) uint64 { return s.Interims.Back(s.Epoch, beats) }
+
+// BeatsSince returns how many regular seals have come after an epoch. It is too high for one before all that Interims covers.
+func (s *State) BeatsSince(epoch uint64) uint64 {
+	return s.Epoch - min(s.Epoch, epoch) - uint64(len(s.Interims.From(epoch+1)))
+}

@@ -35,9 +35,7 @@ type offering struct {
 // and have all its cuts and changes. granting reports whether a shard's next generation is on its way.
 func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) {
 	defer clear(b.appealed)
-	if b.last, b.told = (record{}), nil; !seal.Interim {
-		b.last.epoch = seal.Epoch
-	}
+	b.last, b.told = record{epoch: seal.Epoch}, nil
 	if len(b.shards) == 0 && len(b.favoured) == 0 {
 		return
 	}

@@ -12,13 +12,13 @@ import (
 
 const (
 	// blameEpochs is for how long a shard that has let a favoured transaction down is blamed.
-	blameEpochs = 16
+	blameEpochs = 32
 	// unblamed is added to the rank of a transaction that has no blamed shard.
 	unblamed = 128
 	// headStart is added to that of one whose keys no plain writes are contesting.
 	headStart = 8
 	// failedEpochs is for how long a failed condition is remembered. Its other parts are given up by then.
-	failedEpochs = 5
+	failedEpochs = 10
 )
 
 // A favour is that of a transaction which has been whole, and yet dropped, in streak epochs in a row.
@@ -57,12 +57,7 @@ func (h *hints) forget(sealedEpoch uint64) {
 func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fingerprint]*txn, before map[wire.Fingerprint]favour) {
 	h.favoured, h.favouredIn = map[wire.Fingerprint]favour{}, seal.Epoch
 	for f, was := range before {
-		switch t := txns[f]; {
-		case !seal.Interim:
-			h.blame(seal.Epoch, f, was.shards, t)
-		case t == nil: // An interim seal comes before most shards have offered anything.
-			h.favoured[f] = was
-		}
+		h.blame(seal.Epoch, f, was.shards, txns[f])
 	}
 	isBlamed := func(shard uint32) bool { return h.blamed[shard] >= seal.Epoch }
 	for _, f := range offerings {

@@ -14,7 +14,7 @@ import (
 
 // A record is what the last seal had before it.
 type record struct {
-	epoch    uint64 // zero after an interim seal, which comes before most offers
+	epoch    uint64
 	offers   map[uint32][]wire.Offer
 	txns     map[wire.Fingerprint]*txn
 	favoured map[wire.Fingerprint]favour // by the seal before
@@ -25,7 +25,7 @@ type record struct {
 	// rounds is how many nodes had parts to offer, and late has those whose rounds were late.
 	rounds int
 	late   []wire.Peer
-	satOut []wire.Peer // those that are too slow for half an epoch, and are given the next one whole
+	satOut []wire.Peer // those that are too slow for half a beat, and are given the next one whole
 	receipts
 }
 
@@ -57,7 +57,7 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 	}
 	if b.told == nil {
 		b.told = map[wire.Peer]int{}
-		maps.DeleteFunc(b.lapses, func(_ charge, l []lapse) bool { return l[0].epoch < s.Interims.Back(m.Epoch, 3*uint64(most)) })
+		maps.DeleteFunc(b.lapses, func(_ charge, l []lapse) bool { return l[0].epoch+3*uint64(most) < m.Epoch })
 	}
 	if b.told[from]++; b.told[from] > wire.MaxAppealed {
 		return false

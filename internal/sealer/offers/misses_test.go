@@ -31,7 +31,7 @@ func TestR22APrimaryIsNotBlamedForSealsThatOthersMissedToo(t *testing.T) {
 			}
 			seal := &ledger.Seal{Epoch: state.Epoch + 1}
 			book.Choose(&state, seal, nil)
-			book.Calls(seal, 0, false)
+			book.Calls(seal, 0)
 			state.Epoch++
 			for _, backup := range []wire.Peer{5, 6} {
 				blamed = book.HearMiss(&state, backup, wire.Miss{Epoch: state.Epoch}, 3) || blamed

@@ -240,12 +240,12 @@ func TestHintsAcrossEpochs(t *testing.T) {
 			{parts: "x1/2 c1/2<x d1/2<x|c1/2|", want: "c+++|c+++|"}, {parts: stuck.parts, want: "c++++d~|c++++|d~"},
 		},
 		"blame ends": slices.Concat(
-			[]epoch{stuck, {parts: "c1/2 d1/2||d1/2", want: "d||d"}}, slices.Repeat([]epoch{{parts: "", want: ""}}, 14),
+			[]epoch{stuck, {parts: "c1/2 d1/2||d1/2", want: "d||d"}}, slices.Repeat([]epoch{{parts: "", want: ""}}, 30),
 			[]epoch{{parts: stuck.parts, want: "c~d+|c~|d+"}, {parts: stuck.parts, want: "c++d++|c++|d++"}}),
 		"one whose condition fails": {stuck, {parts: "c1/2 d1/2|c!|d1/2", want: "c-d||d"}, {parts: "x1/2 e1/2<x|e1/2", want: "e+|e+"}},
-		"an interim seal":           {stuck, {parts: "||", want: "||", interim: true}, {parts: stuck.parts, want: "c++d++|c++|d++"}},
+		"an interim seal":           {stuck, {parts: stuck.parts, want: "c++d++|c++|d++", interim: true}},
 		"a failure is remembered, for a while": slices.Concat(
-			[]epoch{{parts: "a!|", want: "|"}}, slices.Repeat([]epoch{{parts: "|a1/2", want: "|a-"}}, 5),
+			[]epoch{{parts: "a!|", want: "|"}}, slices.Repeat([]epoch{{parts: "|a1/2", want: "|a-"}}, 10),
 			[]epoch{{parts: "|a1/2", want: "|"}}),
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -52,7 +52,7 @@ func (r *receipts) noteQueued(w *waiter, places map[uint32]int) {
 	}
 }
 
-// Receipts answers a node's Watch, which may be nil. It returns nil unless that is about the last seal, and that was a regular one.
+// Receipts answers a node's Watch, which may be nil. It returns nil unless that is about the last seal.
 func (b *Book) Receipts(s *ledger.State, from wire.Peer, w *wire.Watch) *wire.Receipts {
 	if w == nil || b.last.epoch == 0 || w.Epoch != b.last.epoch {
 		return nil

@@ -25,33 +25,23 @@ const fillPercent, mostGrowth = 85, 3
 type turns struct {
 	backlogs   map[wire.Peer]*backlog
 	incomplete map[wire.Fingerprint]bool // as the last round ended
-	round      span                      // of the next one
+	whole      bool                      // the next offbeat is to be left out
+	interim    bool                      // the last seal was one
 }
-
-// A span is the part of an epoch that one round serves.
-type span uint8
-
-const (
-	wholeEpoch span = iota
-	firstHalf
-	secondHalf
-)
 
 type backlog struct {
 	wire.Backlog
 	seals           int // that it has counted for
 	heardAt         time.Duration
 	offered, timely int // the work of its round, and how much of that the last seal had
-	taken           int
 }
 
 // A Call is one node's turns, and the sealer that is to pass them on.
 type Call struct {
 	Home wire.Peer
 	wire.Turns
-	of *backlog
-	// room is what the called transactions leave, and spare what all the whole ones would.
-	room, spare int
+	of   *backlog
+	room int // what the called transactions leave
 }
 
 // A waiter is one transaction, as the backlogs show it.
@@ -81,7 +71,7 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 		shard := s.Shard(p.Shard)
 		return shard == nil || shard.Primary != from || b.last.took(p.Fingerprint) // The node may have yet to apply that seal.
 	})
-	b.backlogs[from] = own
+	b.backlogs[from], b.whole = own, b.whole || m.Slow
 }
 
 func (r *record) took(f wire.Fingerprint) bool {
@@ -89,13 +79,15 @@ func (r *record) took(f wire.Fingerprint) bool {
 	return t != nil && !t.dropped
 }
 
-// Halved reports whether the nodes' next round ends after half an epoch.
-func (b *Book) Halved() bool { return b.round == firstHalf }
+// Whole reports whether a shard needs the whole time between two beats for its offers.
+func (b *Book) Whole() bool { return b.whole }
 
-// Calls follows Choose for a seal that ends a round, and returns the nodes' turns.
-func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (calls []*Call) {
+// Calls follows Choose for a seal that was due at dueAt, and returns the nodes' turns.
+func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
+	half := seal.Interim || b.interim
+	b.interim = seal.Interim
 	for node, own := range b.backlogs {
-		own.offered, own.timely, own.taken = 0, 0, 0
+		own.offered, own.timely = 0, 0
 		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
 			if p.InRound {
 				own.offered += int(p.Work)
@@ -103,12 +95,9 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (cal
 			if p.InRound && b.last.timely[p.Shard] {
 				own.timely += int(p.Work)
 			}
-			if b.last.took(p.Fingerprint) {
-				own.taken += int(p.Work)
-			}
 			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
-		if own.Slow && b.round != wholeEpoch {
+		if own.Slow && half {
 			b.last.satOut = append(b.last.satOut, node)
 		}
 		if own.offered > 0 && own.seals == 0 {
@@ -132,9 +121,6 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (cal
 	})
 	places := map[uint32]int{}
 	for _, w := range inOrder(whole) {
-		for _, p := range w.parts {
-			p.at.spare -= int(p.Work)
-		}
 		if w.takeRoom(places) {
 			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Called })
 		} else {
@@ -142,39 +128,22 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (cal
 			b.last.noteQueued(w, places)
 		}
 	}
-	b.planRound(calls, mayHalve)
+	b.planRound(calls)
 	return calls
 }
 
-// planRound decides whether the next round ends after half an epoch, and whether it has room for new parts.
-func (b *Book) planRound(calls []*Call, mayHalve bool) {
-	many := func(is func(*Call) bool) bool {
-		count := 0
-		for _, c := range calls {
-			if is(c) {
-				count++
-			}
-		}
-		return count > 1 && count*crowdedPart > len(calls) // One alone may lie.
-	}
-	// What the last round took stands for what will come in as long a time.
-	pressed := func(rounds int) bool {
-		return many(func(c *Call) bool { return c.of.Cramped && !c.of.Slow && c.spare < rounds*c.of.taken })
-	}
-	switch {
-	case !mayHalve && b.round == firstHalf:
-		b.round = secondHalf
-	case b.round == secondHalf && slices.ContainsFunc(calls, func(c *Call) bool { return c.of.Slow }):
-		b.round = wholeEpoch
-	case mayHalve && (pressed(1) || b.round == secondHalf && pressed(2)):
-		b.round = firstHalf
-	default:
-		b.round = wholeEpoch
-	}
-	crowded := many(func(c *Call) bool { return c.room <= 0 }) || b.round != wholeEpoch && pressed(1)
+// planRound decides whether the next round lasts until the beat, and whether it has room for new parts.
+func (b *Book) planRound(calls []*Call) {
+	full := 0
 	for _, c := range calls {
-		c.Crowded, c.Halved = crowded, b.Halved()
+		if c.room <= 0 {
+			full++
+		}
 	}
+	for _, c := range calls {
+		c.Crowded = full > 1 && full*crowdedPart > len(calls) // One alone may lie.
+	}
+	b.whole = slices.ContainsFunc(calls, func(c *Call) bool { return c.of.Slow })
 }
 
 func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call, waiters []*waiter) {
@@ -185,7 +154,7 @@ func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call,
 			delete(b.backlogs, node)
 		}
 		timeFor, room := own.measure(b.last.readyAt[node], dueAt)
-		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, own, room, room}
+		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, own, room}
 		calls = append(calls, call)
 		for i := range own.Parts {
 			p := &own.Parts[i]

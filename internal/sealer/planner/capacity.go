@@ -70,7 +70,7 @@ type pace struct {
 func (r *round) weighPaces() {
 	r.paces = append(r.paces, make([]pace, len(r.hosts)-len(r.paces))...)
 	nodes, medianBusy := r.health.Nodes(r.state)
-	meanLeads, epoch := r.meanWeight/placement.Replicas, r.state.Epoch
+	meanLeads := r.meanWeight / placement.Replicas
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
 		h.taken = float64(n.MachinePercent) / 100
@@ -83,14 +83,14 @@ func (r *round) weighPaces() {
 			p.handicap = maxHandicap
 		case n.SlowDisk || n.Behind:
 			r.spare(h)
-		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):
+		case n.SlowProcessor && (p.changedAt == 0 || r.state.BeatsSince(p.changedAt) >= reactionEpochs):
 			// So much of its work is to go that it has time to spare.
 			excess := (1 - float64(max(medianBusy, reliefPercent))/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
 			wanted := h.leads - excess/health.LeadCost
 			// Evening out compares it with the nodes that take its shards, as they will be afterwards.
 			gain := min((h.leads-wanted)/meanLeads/float64(r.backupsOf(h)), maxGain)
-			p.handicap, p.changedAt = max(p.handicap, min(1+tolerance+gain-wanted/meanLeads, maxHandicap)), epoch
-		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && epoch >= p.forgiveFrom:
+			p.handicap, p.changedAt = max(p.handicap, min(1+tolerance+gain-wanted/meanLeads, maxHandicap)), r.state.Epoch
+		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && r.state.Epoch >= p.forgiveFrom:
 			p.handicap = max(0, p.handicap-r.interval.Seconds()/forgiveTime.Seconds())
 			p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
 		}
@@ -100,7 +100,7 @@ func (r *round) weighPaces() {
 			p.slowEpochs--
 		}
 		// Its primaries slow their senders down for it, so it is behind only now and then.
-		if epoch >= p.forgiveFrom {
+		if r.beat >= p.forgiveFrom {
 			p.lagEpochs = 0
 		} else if n.Behind && h.leads < meanLeads*tolerance {
 			p.lagEpochs++
@@ -130,10 +130,10 @@ func (r *round) lastingly(h *host, slow bool) bool {
 // spare has h give up all its primaries, for a probation.
 func (r *round) spare(h *host) {
 	p := &r.paces[h.ID.Number()]
-	if r.state.Epoch >= p.forgiveFrom {
+	if r.beat >= p.forgiveFrom {
 		p.backups = r.backupsOf(h)
 	}
-	p.handicap, p.forgiveFrom = diskHandicap, r.state.Epoch+r.epochsIn(diskProbation)
+	p.handicap, p.forgiveFrom = diskHandicap, r.beat+r.epochsIn(diskProbation)
 }
 
 // backupsOf returns how many nodes back up the shards that h is to lead, or 1 if none does.
@@ -158,7 +158,7 @@ func (r *round) mayRelieve(s *shard, to *host) bool {
 	switch {
 	case from.handicap == 0:
 		return true
-	case r.state.Epoch < from.forgiveFrom:
+	case r.beat < from.forgiveFrom:
 		return to.leads <= meanLeads*(1+max(maxGain, 2/float64(from.backups)))
 	case p.busyPercent <= restingPercent:
 		return to.leads+s.weight <= meanLeads*(1+restingGain)

@@ -43,7 +43,7 @@ func (r *round) noteLapses() {
 			h.downFor = h.lapse.Down
 		case !h.steady && !h.unbroken && r.earlier > 0: // A new leader has yet to hear the nodes.
 			down.Holders = append(down.Holders, h.CurrentBoot())
-		case noted && h.BootCount == 1 && r.state.Epoch-h.BootEpoch <= h.lapse.Down: // It had yet to start.
+		case noted && h.BootCount == 1 && r.state.BeatsSince(h.BootEpoch) <= h.lapse.Down: // It had yet to start.
 			h.lapse, forget.Holders = ledger.Lapse{}, append(forget.Holders, h.CurrentBoot())
 		case noted:
 			back.Holders = append(back.Holders, h.CurrentBoot())

@@ -41,7 +41,7 @@ func (r *round) planMerges() {
 		}
 	}
 	small = slices.DeleteFunc(small, func(s *shard) bool {
-		return taken[s.Shard.Shard] || s.changing || s.moving || s.SplitTo != 0 || len(s.Caches) > 0 || r.state.Epoch < s.mergeAfter
+		return taken[s.Shard.Shard] || s.changing || s.moving || s.SplitTo != 0 || len(s.Caches) > 0 || r.beat < s.mergeAfter
 	})
 	slices.SortFunc(small, func(a, b *shard) int { return bytes.Compare(a.Lo, b.Lo) })
 	for i := 0; i+1 < len(small) && underWay < maxMerges; i++ {
@@ -78,7 +78,7 @@ func (r *round) fitsOne(left, right *shard) bool {
 
 func (r *round) awaitMerge(s *shard) {
 	if s.mergeEpochs++; s.mergeEpochs > splitPatience {
-		s.mergeAfter = r.state.Epoch + splitRest
+		s.mergeAfter = r.beat + splitRest
 		r.propose(s, ledger.Change{Kind: ledger.CancelMerge})
 	}
 }

@@ -99,13 +99,13 @@ func (r *round) finishMove(s *shard, to *host) bool {
 func (r *round) justRestarted(s *shard) bool {
 	return !slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool {
 		h := r.host(p)
-		return r.health.Answers(r.state, p) && (h.BootCount == 1 || r.state.Epoch-h.BootEpoch > r.epochsIn(restartTime))
+		return r.health.Answers(r.state, p) && (h.BootCount == 1 || r.state.BeatsSince(h.BootEpoch) > r.epochsIn(restartTime))
 	})
 }
 
 // loading reports whether h answers, though its lapse may go on: while a node loads, its shards fail over one by one.
 func (r *round) loading(h *host) bool {
-	return r.health.Works(r.state, h.ID) && r.state.Epoch > h.BootEpoch+settleEpochs
+	return r.health.Works(r.state, h.ID) && r.state.BeatsSince(h.BootEpoch) > settleEpochs
 }
 
 // unheard reports whether a new leader has yet to learn how p is, and so whom a learner may be for.
@@ -138,7 +138,7 @@ func (r *round) shun(s *shard, h *host) {
 	if s.shunned == nil {
 		s.shunned = map[wire.Peer]uint64{}
 	}
-	s.shunned[h.ID] = r.state.Epoch
+	s.shunned[h.ID] = r.beat
 }
 
 // outgoing returns the member whose seat a learner should take, or nil if R12, the sites

@@ -40,6 +40,7 @@ type Planner struct {
 
 	first, last   uint64 // the run of epochs that it has planned for, with no long gap
 	lastUnixMilli int64
+	beat          uint64  // rises by one with each beat
 	earlier       int     // its plans in that run before the last, which interim seals do not hasten
 	trends        []trend // by shard number; nil before the first plan
 	paces         []pace  // by node number
@@ -66,11 +67,12 @@ func New(settings wire.Settings, shape scheme.Shape) *Planner {
 // Plan returns the changes for the seal that follows state, most urgent first.
 func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Change {
 	// Interim seals come without a plan, and are no gap.
-	if p.trends == nil || state.Epoch > p.last+settleEpochs && time.Duration(state.UnixMilli-p.lastUnixMilli)*time.Millisecond > settleEpochs*p.interval {
+	if p.trends == nil || state.BeatsSince(p.last) > settleEpochs && time.Duration(state.UnixMilli-p.lastUnixMilli)*time.Millisecond > settleEpochs*p.interval {
 		p.first, p.earlier, p.trends = state.Epoch, 0, make([]trend, len(state.Shards))
 	} else {
 		p.earlier++
 	}
+	p.beat += state.BeatsSince(p.last)
 	p.last, p.lastUnixMilli = state.Epoch, state.UnixMilli
 
 	r := p.survey(state, heard)
@@ -79,7 +81,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	r.planCaches()
 	r.planSplits()
 	r.relieveSlowNodes()
-	if state.Epoch >= p.first+settleEpochs && !r.outage {
+	if state.BeatsSince(p.first) >= settleEpochs && !r.outage {
 		r.relieveLaggards()
 		r.relievePins()
 		r.planMerges()
@@ -92,7 +94,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	return r.changes
 }
 
-// epochsIn returns how many epochs cover d.
+// epochsIn returns how many beats cover d.
 func (p *Planner) epochsIn(d time.Duration) uint64 { return uint64((d + p.interval - 1) / p.interval) }
 
 // propose adds a change to the plan, if there is room, and keeps any other step
@@ -114,7 +116,7 @@ const turnStride = 2654435761
 func inTurn[T any](r *round, list []T) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for i := range list {
-			if !yield(list[(r.state.Epoch*turnStride+uint64(i))%uint64(len(list))]) {
+			if !yield(list[(r.beat*turnStride+uint64(i))%uint64(len(list))]) {
 				return
 			}
 		}

@@ -77,7 +77,7 @@ func (r *round) startingAgain(s *shard) bool {
 	}
 	return !slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool {
 		h := r.host(p)
-		back := h.up && h.lapse.Down > 0 && h.lapse.Back <= lately || h.BootCount > 1 && r.state.Epoch-h.BootEpoch <= lately
+		back := h.up && h.lapse.Down > 0 && h.lapse.Back <= lately || h.BootCount > 1 && r.state.BeatsSince(h.BootEpoch) <= lately
 		return r.health.Answers(r.state, p) && !back
 	})
 }

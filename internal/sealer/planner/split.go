@@ -58,7 +58,7 @@ func (r *round) planSplits() {
 		}
 		s.splitEpochs = 0
 		// A young shard cannot wait for its moves to end. Both halves keep its learners.
-		if !s.fresh || s.Absorbed() || s.Absorbs != nil || (s.changing || s.moving) && !r.young(s) || r.state.Epoch < s.splitAfter {
+		if !s.fresh || s.Absorbed() || s.Absorbs != nil || (s.changing || s.moving) && !r.young(s) || r.beat < s.splitAfter {
 			continue
 		}
 		if fullness, other := r.needToSplit(s); max(fullness, other) >= 1 {
@@ -98,7 +98,7 @@ func (r *round) splitsAtOnce(s *shard) int {
 
 func (r *round) awaitSplit(s *shard) {
 	if s.splitEpochs++; s.splitEpochs > splitPatience {
-		s.splitAfter = r.state.Epoch + splitRest
+		s.splitAfter = r.beat + splitRest
 		r.propose(s, ledger.Change{Kind: ledger.CancelSplit})
 	}
 }
@@ -115,7 +115,7 @@ func (r *round) needToSplit(s *shard) (fullness, need float64) {
 		need = max(need, 1, s.load/float64(r.policy.SplitWrites))
 	}
 	// No move can even out the nodes while one shard has more than a node should lead.
-	if hosts := len(r.lightest); hosts > len(s.Members) && r.last >= r.first+settleEpochs {
+	if hosts := len(r.lightest); hosts > len(s.Members) && r.state.BeatsSince(r.first) >= settleEpochs {
 		share := func(part, all uint64) float64 { return min(1, float64(part)*float64(hosts)/(oversize*float64(all))) }
 		if s.slots > r.slots/slackShare {
 			need = max(need, share(s.records, r.records))

@@ -268,7 +268,7 @@ func (r *round) followChanges() {
 		maps.DeleteFunc(r.trends[number].successors, func(member, learner wire.Peer) bool {
 			return !slices.Contains(s.Members, member) || !slices.Contains(s.Learners, learner)
 		})
-		maps.DeleteFunc(r.trends[number].shunned, func(_ wire.Peer, since uint64) bool { return r.state.Epoch > since+r.epochsIn(learnerPatience) })
+		maps.DeleteFunc(r.trends[number].shunned, func(_ wire.Peer, since uint64) bool { return r.beat > since+r.epochsIn(learnerPatience) })
 	}
 }
 

@@ -3,6 +3,7 @@ package proposer
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
@@ -52,13 +53,9 @@ func (p *Proposer) checkOffers(done func()) {
 	})
 }
 
-// callTurns follows the proposal of a seal, so a node has its turns before the notice (T10). One that a fault has hurried ends no round.
-func (p *Proposer) callTurns(seal *ledger.Seal) {
-	o := p.outlook()
-	if seal.Interim && p.env.Now() < o.RoundEnd {
-		return
-	}
-	for _, call := range p.offers.Calls(seal, o.RoundEnd, !seal.Interim && o.MayHalve) {
+// callTurns follows the proposal of a seal that was due at dueAt, so a node has its turns before the notice (T10).
+func (p *Proposer) callTurns(seal *ledger.Seal, dueAt time.Duration) {
+	for _, call := range p.offers.Calls(seal, dueAt) {
 		p.config.SendToNode(call.Home, &call.Turns)
 	}
 }

@@ -185,6 +185,17 @@ func (p *pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 	return cuts
 }
 
+// awaitsDate reports whether a primary's cut waits for an epoch after the next.
+func (p *pool) awaitsDate(s *ledger.State) bool {
+	for i, shard := range s.Shards {
+		later := func(c *candidate) bool { return c.Date > s.Epoch+1 && c.by.Node == shard.Primary && c.fits(shard) }
+		if slices.ContainsFunc(p.shards[i].candidates, later) {
+			return true
+		}
+	}
+	return false
+}
+
 // attester returns the boot of node that attested cut, if one did.
 func (p *pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.NodeBoot, bool) {
 	for _, c := range p.shards[cut.Shard].candidates {

@@ -32,7 +32,7 @@ type Log interface {
 
 // A Cadence is a schedule of seals, as *cadence.Cadence documents it. No other code of a sealer knows the schedule.
 type Cadence interface {
-	Outlook(halved bool, now time.Duration) cadence.Outlook
+	Outlook(whole bool, now time.Duration) cadence.Outlook
 	TookOver(now time.Duration)
 	Tried(kind cadence.Kind, proposed bool, now time.Duration)
 	Sealed(interim, own bool, now time.Duration)
@@ -137,7 +137,7 @@ func (p *Proposer) HearReport(from *ledger.Node, r *wire.Report) (missed []uint3
 	p.hearHeat(r.Heat)
 	for _, m := range r.Misses {
 		// A backup holds a part for twice the lag, in which the next primary is to offer it.
-		if p.offers.HearMiss(state, from.ID, m, int(lag*3/4)) {
+		if p.offers.HearMiss(state, from.ID, m, int(state.EpochsIn(lag)*3/4)) {
 			missed = append(missed, m.Shard)
 		}
 	}
@@ -204,7 +204,7 @@ func (p *Proposer) TickDue() time.Duration {
 	case p.term == 0:
 		return math.MaxInt64
 	}
-	return p.outlook().WakeAt
+	return p.outlook().NextAt
 }
 
 // Leading reports whether this sealer led at the last tick.

@@ -34,7 +34,7 @@ func (s *scene) Propose(data []byte) bool {
 }
 
 func (s *scene) Outlook(bool, time.Duration) cadence.Outlook {
-	return cadence.Outlook{Due: s.due, MayHurry: true, RegularAt: time.Hour, RoundEnd: time.Hour}
+	return cadence.Outlook{Due: s.due, BeatAt: time.Hour, NextAt: time.Hour}
 }
 func (s *scene) TookOver(time.Duration)                     {}
 func (s *scene) Tried(cadence.Kind, bool, time.Duration)    {}
@@ -95,7 +95,7 @@ func TestASealHasOnlyCheckedCutsOfThePrimaryAndABackup(t *testing.T) {
 	} {
 		s := newScene(t)
 		s.attest(0, c.termsOf, c.nodes...)
-		if seal := s.tick(cadence.Regular); seal == nil || len(seal.Cuts) != c.want {
+		if seal := s.tick(cadence.Beat); seal == nil || len(seal.Cuts) != c.want {
 			t.Errorf("%s: the seal is %+v, want %d cuts", name, seal, c.want)
 		}
 	}
@@ -103,24 +103,24 @@ func TestASealHasOnlyCheckedCutsOfThePrimaryAndABackup(t *testing.T) {
 
 func TestItSealsOnlyWhenTheCadenceSaysAndOneEpochAtATime(t *testing.T) {
 	s := newScene(t)
-	if s.tick(cadence.Hurried) != nil {
-		t.Error("it hurries a seal without cuts")
+	if s.tick(cadence.Offbeat) != nil {
+		t.Error("it seals an offbeat without cuts")
 	}
 	if s.attest(0, 0, 1, 2); s.tick(cadence.None) != nil {
 		t.Error("it seals when nothing is due")
 	}
-	if s.barred = true; s.tick(cadence.Regular) != nil {
+	if s.barred = true; s.tick(cadence.Beat) != nil {
 		t.Error("it seals on a log that lacks a signed root")
 	}
 	s.barred = false
-	first := s.tick(cadence.Hurried)
-	if first == nil || !first.Interim || s.tick(cadence.Regular) != nil {
-		t.Fatalf("the hurried seal is %+v, want an interim one that the next waits for", first)
+	first := s.tick(cadence.Offbeat)
+	if first == nil || !first.Interim || s.tick(cadence.Beat) != nil {
+		t.Fatalf("the offbeat is %+v, want an interim one that the next waits for", first)
 	}
 	effects := s.Apply(&ledger.Entry{Seal: first})
 	s.p.Follow(s.Ledger)
 	s.p.Applied(first, effects.Sealed)
-	if next := s.tick(cadence.Regular); next == nil || next.Epoch != 2 || next.Interim || len(next.Cuts) != 0 {
+	if next := s.tick(cadence.Beat); next == nil || next.Epoch != 2 || next.Interim || len(next.Cuts) != 0 {
 		t.Errorf("the next seal is %+v, want epoch 2 without the cut that is sealed", next)
 	}
 }

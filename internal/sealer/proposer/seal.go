@@ -17,12 +17,12 @@ import (
 // This file checks the attestations ahead of each seal, and proposes the seal when the Cadence says so.
 
 const (
-	// The seal is planned in the last 1/planAheadPart of an epoch.
-	planAheadPart = 4
+	// A beat is planned in the last 1/planAheadPart of the time since the last, when the nodes have reported on the offbeat.
+	planAheadPart = 6
 	// Claims are checked in rounds at least checkAheadPause apart, and as late as can
 	// be, since earlier ones are often overtaken: for twice as long as the last epoch's
-	// checks took, but between these parts of an epoch.
-	leastCheckPart, mostCheckPart = 10, 3
+	// checks took, but between these parts of the gap between two seals.
+	leastCheckPart, mostCheckPart = 5, 2
 	checkAheadPause               = 80 * time.Millisecond
 	// minCheckBatch is the fewest reports that are worth a core and its pairings.
 	minCheckBatch = 256
@@ -33,27 +33,28 @@ const (
 // pace starts a check or a seal if it is time for one.
 func (p *Proposer) pace() {
 	now, interval, o := p.env.Now(), p.config.Settings.EpochInterval, p.outlook()
-	checkAhead := min(max(2*p.lastCheckTime, interval/leastCheckPart), interval/mostCheckPart)
+	gap := p.config.Settings.SealGap()
+	checkAhead := min(max(2*p.lastCheckTime, gap/leastCheckPart), gap/mostCheckPart)
 	switch {
 	case p.checking || p.term == 0 || p.proposed > p.ledger.Epoch || p.ledger.Handover != nil:
 	case o.Due != cadence.None:
 		p.check(func() { p.config.Cadence.Tried(o.Due, p.seal(o.Due), p.env.Now()) })
 	default:
-		if now >= o.RegularAt-interval/planAheadPart {
+		if now >= o.BeatAt-interval/planAheadPart {
 			p.planAhead()
 		}
-		if now >= max(o.RoundEnd-checkAhead, p.checkAt) {
+		if now >= max(o.NextAt-checkAhead, p.checkAt) {
 			p.checkAt = now + checkAheadPause
 			p.check(p.pace)
-		} else if now >= max(o.RoundEnd-interval/mostCheckPart, p.checkAt) && p.offers.Any() {
-			p.checkAt = min(now+checkAheadPause, o.RoundEnd-checkAhead)
+		} else if now >= max(o.NextAt-gap*2/3, p.checkAt) && p.offers.Any() {
+			p.checkAt = min(now+checkAheadPause, o.NextAt-checkAhead)
 			p.checkOffers(p.pace) // Nothing overtakes those, and a backlog brings far more than the last epoch had.
 		}
 	}
 }
 
 func (p *Proposer) outlook() cadence.Outlook {
-	return p.config.Cadence.Outlook(p.offers.Halved(), p.env.Now())
+	return p.config.Cadence.Outlook(p.offers.Whole(), p.env.Now())
 }
 
 // check gives a verdict to each shard's best candidate, next to offers, and calls then.
@@ -116,27 +117,27 @@ func (p *Proposer) cuts() []ledger.Cut {
 
 // seal proposes the next epoch with whatever is checked, and reports whether it did. It waits for no shard (R3).
 func (p *Proposer) seal(kind cadence.Kind) bool {
-	o, cuts := p.outlook(), p.cuts()
-	switch {
-	case kind == cadence.Hurried && (len(cuts) == 0 || !o.MayHurry):
+	o, seal := p.outlook(), &ledger.Seal{Cuts: p.cuts(), Interim: true}
+	if kind == cadence.Beat {
+		seal = p.plan(seal.Cuts)
+	} else if o.Due != kind || len(seal.Cuts) == 0 && !p.pool.awaitsDate(&p.ledger.State) {
 		return false
-	case kind != cadence.Regular:
-		return p.propose(&ledger.Seal{Cuts: cuts, Interim: true}, 0)
-	case !p.propose(p.plan(cuts), o.Backdate):
+	}
+	if !p.propose(seal, o) {
 		return false
 	}
 	p.checkTime, p.lastCheckTime = 0, p.checkTime
 	return true
 }
 
-// propose makes seal the next epoch, dated so long ago, and reports whether it is in the log.
-func (p *Proposer) propose(seal *ledger.Seal, ago time.Duration) bool {
+// propose makes seal the next epoch, and reports whether it is in the log.
+func (p *Proposer) propose(seal *ledger.Seal, o cadence.Outlook) bool {
 	now, dated := p.config.Clock.Now()
 	if p.log.Leading() != p.term || p.barred() || !dated {
 		return false
 	}
 	seal.Epoch, seal.JudgedLag, seal.IDSeals = p.ledger.Epoch+1, p.config.Settings.JudgedLag(), p.config.Settings.IDSeals()
-	p.config.Clock.Date(seal, &p.ledger.State, now, ago)
+	p.config.Clock.Date(seal, &p.ledger.State, now, o.Backdate)
 	p.config.Complete(seal)
 	p.offers.Choose(&p.ledger.State, seal, func(shard *ledger.Shard) bool { return p.config.Failover.Granting(shard, p.env.Now()) })
 	if !p.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
@@ -144,6 +145,6 @@ func (p *Proposer) propose(seal *ledger.Seal, ago time.Duration) bool {
 	}
 	assert.That(p.proposed < seal.Epoch, "a leader proposes each epoch once in its term")
 	p.proposed = seal.Epoch
-	p.callTurns(seal)
+	p.callTurns(seal, o.NextAt)
 	return true
 }

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -20,8 +19,10 @@ type sharedStorm struct {
 	plain []*write
 }
 
-func newSharedStorm(t *testing.T) *sharedStorm {
-	return &sharedStorm{storm: newStorm(t), other: signingtest.Signer(t, signingtest.Creator)}
+func newSharedStorm(t *testing.T) *sharedStorm { return newSharedStormOf(t, apart) }
+
+func newSharedStormOf(t *testing.T, l layout) *sharedStorm {
+	return &sharedStorm{storm: newStormOf(t, l), other: signingtest.Signer(t, signingtest.Creator)}
 }
 
 // run sends so many transactions in each of some intervals, and returns how many of those missed the first seal after them.
@@ -63,7 +64,7 @@ func (s *sharedStorm) burst(txns int) error {
 }
 
 func TestABurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
-	if err := newSharedStorm(t).burst(300); err != nil {
+	if err := newSharedStormOf(t, usualEpochs(apart)).burst(300); err != nil {
 		t.Error(err)
 	}
 }
@@ -78,12 +79,8 @@ func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
 	}
 	s.run(4, 3*load)
 	s.run(9, load)
-	before := s.epoch()
 	if late := s.run(judgedIntervals, load); late > 0 {
 		t.Errorf("%d of %d transactions are still late", late, judgedIntervals*load)
-	}
-	if got := s.epoch() - before; got != judgedIntervals {
-		t.Errorf("%d intervals still had %d seals", judgedIntervals, got)
 	}
 }
 
@@ -91,8 +88,12 @@ func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
 func TestT10SlowDisksStarveNoTransactions(t *testing.T) {
 	for _, percent := range []struct{ sealers, nodes time.Duration }{{35, 0}, {45, 0}, {10, 10}, {0, 30}} {
 		t.Run(fmt.Sprintf("fsyncs take %d%% of an epoch on sealers and %d%% on nodes", percent.sealers, percent.nodes), func(t *testing.T) {
-			if err := starvedBySlowDisks(t, percent.sealers, percent.nodes); err != nil {
-				t.Error(err)
+			for _, l := range []layout{apart, usualEpochs(apart)} {
+				t.Run(l.interval.String(), func(t *testing.T) {
+					if err := starvedBySlowDisks(t, l, percent.sealers, percent.nodes); err != nil {
+						t.Error(err)
+					}
+				})
 			}
 		})
 	}
@@ -100,13 +101,13 @@ func TestT10SlowDisksStarveNoTransactions(t *testing.T) {
 
 // A notice and two appends then outlast the epoch, for which an offer is good.
 func TestDisksThatTakeMostOfAnEpochStarveNoTransactions(t *testing.T) {
-	known.Bug(t, "slow-disks-starve-transactions", starvedBySlowDisks(t, 0, 60))
+	known.Bug(t, "slow-disks-starve-transactions", starvedBySlowDisks(t, apart, 0, 60))
 }
 
 // starvedBySlowDisks returns an error if few transactions land while fsyncs take these percentages of an epoch.
-func starvedBySlowDisks(t *testing.T, sealers, nodes time.Duration) error {
+func starvedBySlowDisks(t *testing.T, l layout, sealers, nodes time.Duration) error {
 	const load, judgedIntervals, least = 200, 8, 100
-	s := newSharedStorm(t)
+	s := newSharedStormOf(t, l)
 	for _, p := range s.sealers {
 		p.Disk.SyncTime = s.interval * sealers / 100
 	}
@@ -123,23 +124,22 @@ func starvedBySlowDisks(t *testing.T, sealers, nodes time.Duration) error {
 	return nil
 }
 
-// One slow fsync is too little to end the halving.
-func TestT10ALateNoticeOfTheFirstHalfLosesNoRound(t *testing.T) {
+// One slow fsync is too little to cost the next beat its offbeat.
+func TestT10ALateNoticeOfTheOffbeatLosesNoRound(t *testing.T) {
 	c := scenario(t, usualEpochs(apart))
-	c.halveEpochs()
+	c.keepOffbeats()
 	c.seals(4)
-	earlier, regular := c.onSend, uint64(0)
-	c.onSend = func(from, to wire.Peer, m wire.Message) {
+	regular := uint64(0)
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
 		if n, ok := m.(*wire.Notice); ok && !n.Interim {
 			regular = n.Epoch
 		}
-		earlier(from, to, m)
 	}
 	c.await("a regular seal", func() bool { return regular != 0 })
-	want := regular + 2 // The first half's seal calls it.
+	want := regular + 2
 	x := c.newTxn(wire.Op{Key: keyName(keyCount/2 + 1)}, wire.Op{Key: keyName(highKey)})
-	c.submitTxn(x)
 	c.Run(c.interval * 45 / 100)
+	c.submitTxn(x)
 	for _, p := range c.sealers {
 		p.Disk.SyncTime = c.interval * 35 / 100
 		c.After(c.interval/4, func() { p.Disk.SyncTime = 0 })
@@ -149,20 +149,8 @@ func TestT10ALateNoticeOfTheFirstHalfLosesNoRound(t *testing.T) {
 	}
 }
 
-// halveEpochs keeps transactions coming to the last two shards, whose primaries say that they have far more than they have room for.
-func (c *cluster) halveEpochs() {
-	const room = 1000
-	earlier := c.onSend
-	c.onSend = func(from, to wire.Peer, m wire.Message) {
-		if r, ok := m.(*wire.Report); ok && r.Backlog != nil && len(r.Backlog.Parts) > 0 && r.Backlog.Room != room && from != 1 {
-			last := r.Backlog.Parts[0]
-			last.Fingerprint, last.Here, last.IDEpoch, last.Work, last.InRound = wire.Fingerprint{byte(from)}, last.Total, math.MaxUint32, math.MaxUint16, false
-			r.Backlog.Parts, r.Backlog.Room, r.Backlog.LateRoom, r.Backlog.Cramped = append(r.Backlog.Parts, last), room, room, true
-		}
-		if earlier != nil {
-			earlier(from, to, m)
-		}
-	}
+// keepOffbeats keeps transactions coming to the last two shards, so that every offbeat is sealed.
+func (c *cluster) keepOffbeats() {
 	for i := range time.Duration(200) {
 		c.After(i*c.interval/4, func() {
 			c.submitTxn(c.newTxn(wire.Op{Key: fmt.Append(keyName(keyCount/2), int(i))}, wire.Op{Key: fmt.Append(keyName(highKey-10), int(i))}))
@@ -170,9 +158,9 @@ func (c *cluster) halveEpochs() {
 	}
 }
 
-func TestT10HalvedEpochsKeepTheRegularSeals(t *testing.T) {
-	c := scenario(t, apart)
-	c.halveEpochs()
+func TestT10OffbeatsKeepTheRegularSeals(t *testing.T) {
+	c := scenario(t, usualEpochs(apart))
+	c.keepOffbeats()
 	c.seals(3)
 	before := c.justAfterASeal()
 	var writes []*write
@@ -193,9 +181,9 @@ func TestT10HalvedEpochsKeepTheRegularSeals(t *testing.T) {
 	}
 }
 
-func TestT10HalvedEpochsStarveNoSlowShard(t *testing.T) {
+func TestT10OffbeatsStarveNoSlowShard(t *testing.T) {
 	c := scenario(t, usualEpochs(apart))
-	c.halveEpochs()
+	c.keepOffbeats()
 	c.seals(4)
 	c.nodes[0].BatchTime = c.interval * 6 / 10
 	x := c.crossTxn()
@@ -208,7 +196,7 @@ func TestT10HalvedEpochsStarveNoSlowShard(t *testing.T) {
 	}
 }
 
-func TestT10HalvedEpochsHideNoCensor(t *testing.T) {
+func TestT10OffbeatsHideNoCensor(t *testing.T) {
 	for name, lie := range map[string]func(*cluster, *txn){
 		"it ignores the part":              func(c *cluster, _ *txn) { c.censor(1) },
 		"it puts a decoy first on the key": func(c *cluster, x *txn) { c.putBehind(x, lowKey) },
@@ -226,7 +214,7 @@ func TestT10HalvedEpochsHideNoCensor(t *testing.T) {
 				c := scenario(t, usualEpochs(apart))
 				x := c.crossTxn()
 				lie(c, x)
-				c.halveEpochs()
+				c.keepOffbeats()
 				c.seals(4 + half)
 				for range 2 {
 					c.appealTxn(x)
@@ -241,11 +229,11 @@ func TestT10HalvedEpochsHideNoCensor(t *testing.T) {
 }
 
 // The model checks each answer and each root.
-func TestT10FaultsInHalvedEpochs(t *testing.T) {
+func TestT10FaultsInOffbeats(t *testing.T) {
 	for name, trigger := range triggers {
 		t.Run(name, func(t *testing.T) {
-			r := &trial{storm: &storm{cluster: scenario(t, apart)}, mix: mix{plain: 5, txns: 3, hot: 2}}
-			r.halveEpochs()
+			r := &trial{storm: &storm{cluster: scenario(t, usualEpochs(apart))}, mix: mix{plain: 5, txns: 3, hot: 2}}
+			r.keepOffbeats()
 			r.run(4, 1)
 			trigger(r)
 			r.run(20, 1)

@@ -180,7 +180,7 @@ func several(count int, next func() *txn) func() []*txn {
 	}
 }
 
-// bulky returns a load of so many transactions an epoch. The first shard's links have time for about 30.
+// bulky returns a load of so many transactions an epoch. At two thirds of their speed, the first shard's links have time for about 30.
 func (s *sharedStorm) bulky(count int) func() []*txn {
 	return several(count, func() *txn {
 		ops := []wire.Op{{Key: fmt.Append(keyName(highKey), s.Rand.Uint64()), Kind: wire.OpDelete}}
@@ -196,6 +196,9 @@ func (s *sharedStorm) contest() func() []*txn { return several(3, s.crossTxn) }
 
 func TestAppealsFromABacklogMoveNoShard(t *testing.T) {
 	s := newSharedStorm(t)
+	for link := range s.Narrow {
+		s.Narrow[link] = s.Narrow[link] * 2 / 3
+	}
 	s.appealing(s.bulky(45))
 }
 

@@ -96,8 +96,8 @@ func TestInterimSealsLeaveTheRhythmAlone(t *testing.T) {
 	c.seals(1)
 	span := c.epochs[c.epoch()].header.Time.Sub(c.epochs[first].header.Time)
 	regular := span.Round(c.interval)
-	if interim := int(c.epoch()-first) - int(regular/c.interval); (span-regular).Abs() > 50*time.Millisecond || interim < 1 || interim > 4 {
-		t.Errorf("%d epochs took %v, want whole intervals with one to four interim seals", c.epoch()-first, span)
+	if interim := int(c.epoch()-first) - int(regular/c.interval); (span-regular).Abs() > 50*time.Millisecond || interim < 1 || interim > int(regular/c.interval) {
+		t.Errorf("%d epochs took %v, want whole intervals with at most one interim seal each", c.epoch()-first, span)
 	}
 }
 

@@ -66,7 +66,7 @@ func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
 			}
 			for range 20 {
 				c.put(keys(0, keyCount)...)
-				c.Run(c.interval / 2)
+				c.Run(c.interval / 25)
 			}
 			c.checkHold(first, test.ends)
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -83,7 +84,7 @@ func TestNodesOfALargeRegistryHearOfASilentHomeFromTheirNext(t *testing.T) {
 	}
 }
 
-func TestALightNodeAttestsAnEpochsBatchesInOneReport(t *testing.T) {
+func TestALightNodeAttestsEachPrimarysRoundInOneReport(t *testing.T) {
 	c := scenario(t, fiveByFive)
 	c.startWriting(c.interval / 20)
 	c.seals(4)
@@ -96,7 +97,7 @@ func TestALightNodeAttestsAnEpochsBatchesInOneReport(t *testing.T) {
 		sent(from, to, m)
 	}
 	const epochs = 10
-	if c.seals(epochs); reports > epochs*len(c.nodes)*3/2 {
+	if c.seals(epochs); reports > epochs*len(c.nodes)*placement.Replicas {
 		t.Errorf("%d nodes sent %d reports with attestations in %d epochs", len(c.nodes), reports, epochs)
 	}
 }

@@ -189,7 +189,7 @@ func TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor(t *testing.T) {
 		}
 		sent(from, to, m)
 	}
-	if c.Run(c.interval / 2); passed[1] == 0 || passed[1] > 7<<20 {
+	if c.Run(c.genesis.SealGap() / 2); passed[1] == 0 || passed[1] > 7<<20 {
 		t.Errorf("node 1 passed on %d bytes", passed[1])
 	}
 }

@@ -39,9 +39,9 @@ func (r *trial) run(epochs, times int) {
 		}
 		before, until := r.epoch(), r.Now()+r.interval
 		for r.epoch() == before && r.Now() < until {
-			r.Run(r.interval / 20)
+			r.Run(r.interval / 100)
 		}
-		r.Run(r.interval / 5)
+		r.Run(r.interval / 50)
 	}
 }
 
@@ -94,7 +94,7 @@ func TestServiceComesBackWhileTheLoadLasts(t *testing.T) {
 	} {
 		for name, trigger := range triggers {
 			t.Run(load+"/"+name, func(t *testing.T) {
-				r := &trial{storm: newStorm(t), mix: m}
+				r := &trial{storm: newStormOf(t, usualEpochs(apart)), mix: m}
 				r.keepHistory("h/", 0)
 				r.awaitKept("h/")
 				r.run(3, 1)

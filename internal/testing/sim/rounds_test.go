@@ -34,7 +34,7 @@ func TestWritesMakeTheirSealAcrossDistantSites(t *testing.T) {
 					}
 					longest = max(longest, w.answeredAt-w.bornAt+roundTrip)
 				}
-				if t.Log(longest); longest < l.interval || longest > 3*time.Second {
+				if t.Log(longest); longest < l.interval/2 || longest > 2100*time.Millisecond {
 					t.Errorf("the slowest write took %v, with its client's round trip", longest)
 				}
 			})

@@ -20,7 +20,11 @@ import (
 func splitting(t *testing.T) (c *cluster, split func()) { return splittingWithWindow(t, 3) }
 
 func splittingWithWindow(t *testing.T, window uint64) (c *cluster, split func()) {
-	l, shards := oneShard, 1
+	return splittingOf(t, oneShard, window)
+}
+
+func splittingOf(t *testing.T, l layout, window uint64) (c *cluster, split func()) {
+	shards := 1
 	l.nodes, l.window = 4, window
 	l.planner = func(c *cluster) sealer.Planner {
 		return plannerFunc(func(s *ledger.State, h *health.Tracker) []ledger.Change {
@@ -147,7 +151,7 @@ func TestSplitIsReplayedByANodeThatItsParentHasLeft(t *testing.T) {
 }
 
 func TestASlowSplitHoldsUpNoOtherShard(t *testing.T) {
-	c, split := splitting(t)
+	c, split := splittingOf(t, usualEpochs(oneShard), 3)
 	split()
 	c.seals(4)
 	for _, p := range c.nodes {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -15,14 +16,16 @@ type storm struct {
 }
 
 // newStorm has the links among nodes carry a few times the load, and those of each node another amount.
-func newStorm(t *testing.T) *storm {
-	l := apart
+func newStorm(t *testing.T) *storm { return newStormOf(t, apart) }
+
+// newStormOf has them carry as much in an interval, whatever its length.
+func newStormOf(t *testing.T, l layout) *storm {
 	l.memoryBytes, l.pageRecords = 64<<20, 128
 	c := scenario(t, l)
 	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{}, 8<<20
 	for _, from := range c.nodes {
 		for _, to := range c.nodes {
-			c.Narrow[[2]wire.Peer{from.ID, to.ID}] = 256 << 10 << from.ID
+			c.Narrow[[2]wire.Peer{from.ID, to.ID}] = 256 << 10 << from.ID / int(l.interval/time.Second)
 		}
 	}
 	return &storm{cluster: c}

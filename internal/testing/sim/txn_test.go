@@ -23,10 +23,10 @@ func putOp(key int) wire.Op { return wire.Op{Key: keyName(key)} }
 
 func (c *cluster) crossTxn() *txn { return c.newTxn(putOp(lowKey), putOp(highKey)) }
 
-// justAfterASeal waits until the nodes have heard of a new epoch, and returns it.
+// justAfterASeal waits until the nodes have heard of a new epoch, but have yet to begin their rounds, and returns it.
 func (c *cluster) justAfterASeal() uint64 {
 	c.seals(1)
-	c.Run(c.interval / 5)
+	c.Run(c.interval / 25)
 	return c.epoch()
 }
 
@@ -120,7 +120,7 @@ func TestAPartForAnotherRangeIsRefused(t *testing.T) {
 }
 
 func TestAShardThatOffersInEveryEpochSplitsWithoutDelay(t *testing.T) {
-	c, split := splitting(t)
+	c, split := splittingOf(t, usualEpochs(oneShard), 3)
 	var transact func()
 	transact = func() {
 		c.submitTxn(c.newTxn(putOp(c.Rand.IntN(keyCount))))
@@ -128,9 +128,9 @@ func TestAShardThatOffersInEveryEpochSplitsWithoutDelay(t *testing.T) {
 	}
 	transact()
 	c.seals(2)
-	before := c.epoch()
-	if split(); c.epoch() > before+2 {
-		t.Errorf("the split took %d epochs", c.epoch()-before)
+	before := c.Now()
+	if split(); c.Now() > before+2*c.interval+c.interval/20 {
+		t.Errorf("the split took %v", c.Now()-before)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 const (
 	// retainEpochs is how far the window may move before a Retain lapses.
-	retainEpochs = 30
+	retainEpochs = 60
 	// maxRetained bounds the versions retained of one shard.
 	maxRetained = 8
 	// A list of edits may always have room for minEditsRoom more.
