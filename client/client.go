@@ -15,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -56,6 +57,9 @@ type Options struct {
 	MaxCreditWait time.Duration
 	// MaxPendingBytes bounds the memory of writes under way.
 	MaxPendingBytes int64
+	// MaxConnections bounds the connections that are kept for later requests. Beyond it, each new one closes
+	// one that is idle. The default is 20,000, or three quarters of the process's limit on open files.
+	MaxConnections int
 	// UnbatchedReads gives each read a request of its own, however many wait.
 	UnbatchedReads bool
 	// OnBadAnswer is told of each answer that did not verify, even if another
@@ -103,8 +107,8 @@ func New(config Config, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.ReadTimeout < 0 || options.MaxCreditWait < 0 {
-		return nil, errors.New("ReadTimeout and MaxCreditWait cannot be negative")
+	if options.ReadTimeout < 0 || options.MaxCreditWait < 0 || options.MaxConnections < 0 {
+		return nil, errors.New("ReadTimeout, MaxCreditWait and MaxConnections cannot be negative")
 	}
 	options.MaxRootAge = cmp.Or(options.MaxRootAge, DefaultMaxRootAge)
 	if len(config.Witnesses.Keys) > 0 {
@@ -119,6 +123,7 @@ func New(config Config, options Options) (*Client, error) {
 	c := &Client{options: options, verifier: verifier, kept: slices.Clone(config.History), starting: semaphore.NewWeighted(1)}
 	c.lifetime, c.end = context.WithCancel(context.Background())
 	nodes := remote.NewDirectory(c.lifetime, options.ReadTimeout, verifier.Key().Fingerprint())
+	nodes.Pool = dial.NewPool(options.MaxConnections)
 	seeds, err := config.seeds(nodes)
 	if err != nil {
 		return nil, fmt.Errorf("client config: %w", err)

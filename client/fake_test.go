@@ -187,6 +187,9 @@ func (f *fake) await(ctx context.Context, done func() bool) {
 
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == httpwire.PathStream {
+		n.mu.Lock()
+		n.requests[httpwire.PathStream]++
+		n.mu.Unlock()
 		n.serveStream(w)
 		return
 	}

@@ -172,7 +172,7 @@ func (l *lane) board(at time.Duration) (messages [][]*pending) {
 			bytes := int64(p.Size())
 			message, room, size, lead = append(message, p), room-bytes, size+bytes, lead+sign*bytes
 		}
-		messages = append(messages, message)
+		messages, l.stream.usedAt = append(messages, message), at
 	}
 	return messages
 }

@@ -230,7 +230,10 @@ func (p *pending) mayWait(each time.Duration, date outcomes.Date, at time.Durati
 
 // leave readies p for a signature, and returns the deadline for that. On a slow link it gets a far one in any case.
 func (p *pending) leave(date outcomes.Date, slow bool) (deadline uint64) {
-	if p.sentBy = p.route; p.isPart() {
+	if p.sentBy = p.route; p.route != nil {
+		p.route.NoteLeaving()
+	}
+	if p.isPart() {
 		return p.part.leave(date, slow, p.last.reason == Conflict)
 	}
 	if !p.left && p.ID.Epoch+maxIDEpochLag < date.Epoch {

@@ -73,7 +73,7 @@ func (w *writer) resend(atOnce func([]*pending) bool) {
 }
 
 // isRepeat reports whether p's next attempt would go where its last has failed, with no news of the shard since.
-func (p *pending) isRepeat(t *routing.Table) bool {
+func (p *pending) isRepeat(t *routing.Table, at time.Duration) bool {
 	switch p.last.reason {
 	case Overloaded, RateLimited: // The node's credit paces these.
 		return false
@@ -85,7 +85,7 @@ func (p *pending) isRepeat(t *routing.Table) bool {
 		}
 	}
 	r, was := p.routeIn(t), p.sentBy
-	if was == nil || p.detours > 0 || r.History != was.History || r.WriteURL != was.WriteURL || !r.Failing() {
+	if was == nil || p.detours > 0 || r.History != was.History || r.WriteURL != was.WriteURL || !r.Failing() || r.UnrefusedSince(at-trialTime) {
 		return false
 	}
 	// Another failure is news too, since a write that learns that its shard is down is refused sooner.
@@ -97,7 +97,7 @@ func (w *writer) afford(due []*pending, at time.Duration) []*pending {
 	var repeats, ended []*pending
 	t := w.client.router.Table()
 	due = slices.DeleteFunc(due, func(p *pending) bool {
-		p.onTrial = !w.abandoned(p) && p.isRepeat(t)
+		p.onTrial = !w.abandoned(p) && p.isRepeat(t, at)
 		if p.onTrial {
 			repeats = append(repeats, p)
 		}
@@ -106,21 +106,27 @@ func (w *writer) afford(due []*pending, at time.Duration) []*pending {
 	if len(repeats) == 0 {
 		return due
 	}
-	// A shard that stays down must not get every turn.
+	// A shard that stays down must not get every turn, but a write's last chance comes before another's next.
 	rand.Shuffle(len(repeats), func(i, j int) { repeats[i], repeats[j] = repeats[j], repeats[i] })
-	paid, date := w.client.asker.Retries.TakeUpTo(len(repeats), retry.Repeat, at), w.statements.Date()
+	paid, date, last := w.client.asker.Retries.TakeUpTo(len(repeats), retry.Repeat, at), w.statements.Date(), 0
+	for i, p := range repeats {
+		if !p.mayWait(w.client.options.WritePatience, date, at) {
+			repeats[last], repeats[i], last = p, repeats[last], last+1
+		}
+	}
 	due = append(due, repeats[:paid]...)
-	held := slices.DeleteFunc(repeats[paid:], func(p *pending) bool {
+	var held []*pending
+	for i := paid; i < len(repeats); i++ {
+		p := repeats[i]
 		switch p.onTrial = false; {
-		case p.mayWait(w.client.options.WritePatience, date, at):
-			return false
+		case i >= last:
+			held = append(held, p)
 		case p.isPart() || !p.hopeless || p.last.reason.isObjection() || date.IsAging(p.ID.Epoch): // What comes next depends on one more attempt.
 			due = append(due, p)
 		default:
 			ended = append(ended, p)
 		}
-		return true
-	})
+	}
 	if paid > 0 {
 		w.mu.Lock()
 		w.trials = append(w.trials, trial{paid, at + trialTime})

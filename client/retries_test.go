@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -31,5 +32,29 @@ func TestRefusedWritesKeepToTheBudgetAndGetThroughOnceTheShardIsBack(t *testing.
 	results := must(f.client(client.Options{WritePatience: time.Minute}).Write(t.Context(), writes...))
 	if i := slices.IndexFunc(results, func(r client.Result) bool { return r.Outcome != client.Sealed }); i >= 0 || sent.Load() > count*3/2 {
 		t.Errorf("%d writes were sent %d times in the outage, and the first that was not sealed is number %d", count, sent.Load(), i)
+	}
+}
+
+func TestAClientWithFewConnectionsClosesIdleOnesAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	f.mu.Lock()
+	f.shards.Routes[2].Primary = 2
+	f.mu.Unlock()
+	c := f.client(client.Options{MaxConnections: 1})
+	const turns = 3
+	for range turns {
+		for _, key := range []string{"a", "z"} {
+			if got, err := c.Put(t.Context(), []byte(key), nil); err != nil || got.Outcome != client.Sealed || got.Attempts != 1 {
+				t.Fatalf("got %+v and %v, want it sealed at the first attempt", got, err)
+			}
+			time.Sleep(200 * time.Millisecond)
+			must(c.Get(t.Context(), []byte(key)))
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if streams := f.nodes[0].requests[httpwire.PathStream]; streams != turns {
+		t.Errorf("the first node had %d streams, want %d", streams, turns)
 	}
 }

@@ -126,9 +126,42 @@ func (w *writer) connect(ctx context.Context, url string) {
 	}
 }
 
+// A keptStream is an open stream, as the client's pool of connections sees it.
+type keptStream struct {
+	*writer
+	lane   *lane
+	stream *stream
+}
+
+// isIdle is called with mu held. Writes that have just boarded are in neither the lane nor a flight while they are signed.
+func (k keptStream) isIdle() bool {
+	return !k.lane.waiting() && len(k.stream.flights) == 0 && remote.Now()-k.stream.usedAt > maxLinger
+}
+
+// IdleSince implements dial.Kept.
+func (k keptStream) IdleSince() (time.Duration, bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.stream.usedAt, k.isIdle()
+}
+
+// CloseIfIdle implements dial.Kept.
+func (k keptStream) CloseIfIdle() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.isIdle() {
+		return false
+	}
+	k.stream.conn = nil // No write boards it from now on.
+	k.stream.end(errIdle)
+	return true
+}
+
 // runStream returns when the stream has ended, and each of its writes has been settled.
 func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	defer s.end(nil)
+	pool := w.client.asker.Directory.Pool
+	defer pool.Remove(keptStream{w, l, s})
 	var delay time.Duration
 	if len(w.client.router.Table().Nodes) > wideLanes {
 		var release func()
@@ -154,6 +187,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 		w.holdForRoot(l, s, first.Epoch)
 		w.mu.Unlock()
 		w.endWhenIdle(s)
+		pool.Add(keptStream{w, l, s})
 		err = w.hear(l, s, first)
 	}
 	close(s.started)

@@ -55,3 +55,28 @@ A node grants the delay only as far as its own round leaves room, since a long l
 
 It now times each round until its batches are attested, and leaves twice the slowest of the last minute. On nine machines with 48 publishers,
 late acknowledgements went from 2.1% to none, and late reads from 0.43% to 0.09%. That is one run each, and the second had fewer reads.
+
+## Its connections and its memory
+
+With 3,000 nodes a load machine held 6,000 connections and 0.6 to 0.9 GB. **Most of that memory was not the client's.** `bench` keeps a ballast of 256 MiB and lets the heap triple, and it
+reaches 390 MiB beside nine nodes. `research/retries/held` finds 28 KiB for each node that is read and written, which is 82 MiB for 3,000.
+
+A client uses only primaries while all is well, so 8,192 shards mean at most 16,384 connections, however many nodes there are. Any lower bound makes some requests pay, since keys fall evenly on the shards.
+
+| Option | It costs | |
+|---|---|---|
+| Keep a connection | 14 us for a bare exchange, both ends together | Chosen, up to a bound |
+| A new connection for a read | 83 to 90 us, and a round trip | What reads pay beyond the bound |
+| A new connection for a write | 1.1 to 1.2 ms, and three round trips | What writes pay beyond it |
+| The same, with TLS resumed | 0.93 to 1.0 ms | Not worth keeping tickets for. The exchange of keys and the checks of certificates stay |
+| A few nodes relay the reads | 16,000 reads through one of 40 nodes took the servers 7.6 to 8.5 CPU-seconds, against 5.3 to 5.6, of which 3.1 were for idling. The p99 was 23 to 43 ms, against 10 to 15 | Dearer than a new connection. A config with a `front` does it |
+| A few nodes relay the writes | Not built | It is the only way to far fewer connections without handshakes. Credit, rates and unsigned publishers all rest on the publisher's own connection |
+| Reads share the stream of writes | Not built | It halves the connections, but saves only 2 KiB a node, and reads would lose the port that gathers them |
+
+So a client's connections share one pool. Beyond 20,000, or three quarters of the limit on files, a new one closes the longest idle of a random few. With a limit of 80 files and 40 nodes, `bench` used to fail, and now ends with nothing refused.
+
+An idle connection for reads now has no buffer, which took the heap from 18.2 to 14.8 KiB a node. The stacks measured 11.6 KiB against 9.6, for a reason that we did not find. A goroutine for each frame took them to 8.4, which is not worth its two switches.
+The rest is TLS. The map of 30,000 nodes takes 48 MiB, so a client of the full registry should hold about 260 MiB and as much garbage. That is an estimate: no client has been run against thousands of nodes since.
+A change of that map took 51 ms and 19 MB of garbage. One that names no node now shares the list of nodes, and takes 21 ms and 4.5 MB.
+
+The TypeScript client has no such bound.

@@ -79,7 +79,7 @@ In `BenchmarkEveryMachineAsks`, 1,000 machines' questions about one survey took 
 
 ## What is left
 
-These grow with the nodes or the clients, and not with the square. They need budgets for retries, or cheaper idling.
+These grow with the nodes or the clients, and not with the square. They need cheaper idling. [Retries have since got a budget](retry-budget.md), which bounds the dials and slows the fetches of maps.
 
 - One client with 400 requests a second dials 9,000 times a second while the servers are off.
 - While roots are late, each node that is being read asks for the newest once a second, and tries every sealer until one answers. That is up to 30,000 calls a second, and a handshake for each node's first. It is how a node that is cut off

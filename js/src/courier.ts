@@ -177,7 +177,7 @@ export class Courier {
     };
     const keyOf = (p: Pending) => (commit?.operations[commit.pending.indexOf(p)] ?? p.ticket.content).key;
     // Those that the budget holds back end as their last attempts did, so their patience runs as if they had been sent.
-    const held = new Set(routes && this.resends.held(writes, routes, keyOf, commit !== undefined));
+    const held = routes ? this.resends.held(writes, routes, keyOf, commit !== undefined) : new Set<Pending>();
     const sentAt = performance.now();
     const record = (endings: Ending<Sending>[]) => {
       const [some, at] = [[] as Pending[], performance.now()];

@@ -13,8 +13,8 @@ const showsDown = ({ last, down }: Pending) => last.reason === "no_quorum" || do
 
 /** Says which writes may be sent again now. */
 export class Resends {
-  /** The shards, with their primaries, at which an attempt has failed and none has been decided since, each with how the last did. */
-  private readonly failing = new Map<string, string>();
+  /** The shards, with their primaries, at which an attempt has failed and none has been decided since, each with how the last did, and when the next left. */
+  private readonly failing = new Map<string, { manner: string; triedAt?: number }>();
   /** The repeats that the budget has paid for, and the timers of those that may yet be refused. */
   private readonly paid = new WeakSet<Pending>();
   private readonly trials = new Set<ReturnType<typeof setTimeout>>();
@@ -28,18 +28,29 @@ export class Resends {
       // A write that has not found its node down yet takes seconds to, and its refusal has no time for a second such wait.
       const firstLoss = p.last.reason === "unreachable" && !p.down && (p.losses = (p.losses ?? 0) + 1) === 1;
       p.failedAt = failed && !firstLoss ? routes.nameOf(keyOf(p)) : undefined;
-      if (p.failedAt !== undefined) this.failing.set(p.failedAt, mannerOf(p));
+      if (p.failedAt !== undefined) this.failing.set(p.failedAt, { manner: mannerOf(p) });
       else if (this.failing.size > 0 && claims(p.last)) this.failing.delete(routes.nameOf(keyOf(p)));
       if (this.paid.delete(p) && failed) this.endTrials();
     }
   }
 
   /** Returns the writes that must wait. Those of a transaction go together, as one. */
-  held(due: readonly Pending[], routes: Routes, keyOf: (p: Pending) => Uint8Array, together: boolean): Pending[] {
+  held(due: readonly Pending[], routes: Routes, keyOf: (p: Pending) => Uint8Array, together: boolean): Set<Pending> {
+    if (this.failing.size === 0) return new Set();
+    const held = new Set(this.unpaid(due, routes, keyOf, together));
+    for (const p of due) {
+      const shard = held.has(p) ? undefined : this.failing.get(routes.nameOf(keyOf(p)));
+      if (shard) shard.triedAt ??= performance.now();
+    }
+    return held;
+  }
+
+  private unpaid(due: readonly Pending[], routes: Routes, keyOf: (p: Pending) => Uint8Array, together: boolean): Pending[] {
     const repeats = due.filter((p) => {
-      const manner = p.failedAt !== undefined && p.failedAt === routes.nameOf(keyOf(p)) ? this.failing.get(p.failedAt) : undefined;
+      const shard = p.failedAt !== undefined && p.failedAt === routes.nameOf(keyOf(p)) ? this.failing.get(p.failedAt) : undefined;
+      if (!shard || performance.now() - (shard.triedAt ?? Infinity) > TRIAL_MS) return false;
       // Another failure is news too, since a write that learns that its shard is down is refused sooner.
-      return manner !== undefined && (showsDown(p) || manner === mannerOf(p));
+      return showsDown(p) || shard.manner === mannerOf(p);
     });
     const count = repeats.length > 0 ? this.budget.take("repeat", together ? 1 : repeats.length) : 0;
     if (count === 0) return repeats;

@@ -255,7 +255,7 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		if s.passesOver(n) {
 			continue
 		}
-		if !s.affords(retry.Failover) {
+		if !s.affords(max(retry.Failover, s.kind())) {
 			return false
 		}
 		s.send(ctx, n, false)
@@ -458,7 +458,7 @@ func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 	}
 	for _, loser := range s.waiting {
 		if !s.Blameless && loser.sentAt < sentAt && loser.to.LastHeard() < min(loser.sentAt, remote.Now()-MaxHedgeDelay) {
-			loser.to.NoteSilent()
+			loser.to.NoteSilent(loser.sentAt)
 		}
 		if loser.retry {
 			s.asker.Retries.Failed()

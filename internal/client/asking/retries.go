@@ -66,17 +66,20 @@ func (s *asking[T]) takeBack() bool {
 // kind returns what a request to the round's next node is for.
 func (s *asking[T]) kind() retry.Kind {
 	switch {
-	case s.round > 0:
-		return retry.Repeat
 	case s.Vital:
 		return retry.Vital
+	case s.round > 0:
+		return retry.Repeat
 	}
 	return retry.Failover
 }
 
 // pause returns how long to wait when nobody can be asked, for a reason that is the client's own.
 func (s *asking[T]) pause() time.Duration {
-	most := min(FirstPause<<min(s.pauses, maxRounds), retry.MaxGap)
+	most := min(FirstPause<<min(s.pauses, maxRounds), MaxHedgeDelay)
+	if s.Vital {
+		most = FirstPause
+	}
 	s.pauses++
 	return most/2 + rand.N(most/2)
 }

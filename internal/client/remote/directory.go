@@ -36,9 +36,12 @@ type Directory struct {
 	registry string // as queries name it
 	reach    dial.Reach
 	scout    *dial.Scout
-	mu       sync.Mutex
-	nodes    map[string]*Node
-	sites    map[string]*site
+	// Pool bounds the client's connections. It may be replaced before the first node is made.
+	Pool *dial.Pool
+
+	mu    sync.Mutex
+	nodes map[string]*Node
+	sites map[string]*site
 
 	surveys   atomic.Int32 // under way
 	recheckAt atomic.Int64
@@ -48,7 +51,7 @@ type Directory struct {
 // Each request names the registry by its fingerprint, so a node of another one says so.
 func NewDirectory(lifetime context.Context, timeout time.Duration, fingerprint string) *Directory {
 	return &Directory{
-		lifetime: lifetime, timeout: timeout, registry: fingerprint[:min(len(fingerprint), httpwire.RegistryDigits)], scout: new(dial.Scout),
+		lifetime: lifetime, timeout: timeout, registry: fingerprint[:min(len(fingerprint), httpwire.RegistryDigits)], scout: new(dial.Scout), Pool: dial.NewPool(0),
 	}
 }
 
@@ -94,7 +97,7 @@ func (d *Directory) Node(address string) (*Node, error) {
 	n := &Node{URL: address, hostname: u.Hostname(), directory: d, host: http1.NewHost(d.lifetime, u, http1.Limits{
 		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: DialTimeout, IdleTimeout: IdleConnTimeout,
 	})}
-	n.arriving, n.host.Observer = n.NoteSending, n
+	n.arriving, n.host.Observer, n.host.Pool = n.NoteSending, n, d.Pool
 	n.host.Guard = func(ctx context.Context, ip netip.Addr) error {
 		if n.named.Load() {
 			return nil

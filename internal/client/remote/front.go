@@ -56,6 +56,7 @@ func (d *Directory) FrontNodes(address string) (ways []*Node, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		n.host.Pool = d.Pool
 		n.front = &front{strings.TrimSuffix(u.EscapedPath(), "/"), attempt, shared}
 		ways = append(ways, n)
 	}

@@ -18,6 +18,7 @@ const (
 	maxShun  = 8 * time.Second
 	liarShun = time.Minute
 
+	recentSilence = time.Second
 	// A node counts as starting once so many of its replicas in a row have not been ready.
 	startingRun = 4
 
@@ -113,10 +114,12 @@ func (n *Node) NoteReplica(ready bool) {
 
 var errSilent = errors.New("it has stopped answering")
 
-// NoteSilent notes that the node has answered nobody for long, while another has taken its place.
-func (n *Node) NoteSilent() {
-	n.Shun()
-	n.Breaker.Fail(fmt.Errorf("%s: %w", n.URL, errSilent), Now())
+// NoteSilent notes that the node has answered nobody since it was asked at some time, while another has taken its place.
+// A request that was lost long ago does not show that the next would be.
+func (n *Node) NoteSilent(askedAt time.Duration) {
+	if n.Shun(); Now()-askedAt < recentSilence {
+		n.Breaker.Fail(fmt.Errorf("%s: %w", n.URL, errSilent), Now())
+	}
 }
 
 // Away reports whether the node has lately left a request without a reply, and answered none since.

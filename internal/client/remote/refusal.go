@@ -69,10 +69,13 @@ type unsent struct{ error }
 
 func (u unsent) Unwrap() []error { return []error{u.error, ErrNotSent} }
 
+// maxFrontRest is the longest wait that a node can ask for through a front.
+const maxFrontRest = 400 * time.Millisecond
+
 // WaitOf returns how long n, or a proxy before it, has asked in err to be left alone. A front's own wish is its throttle's business.
 func WaitOf(n *Node, err error) time.Duration {
 	if r, ok := errors.AsType[*Refusal](err); ok && n.IsFront() {
-		return min(r.wait, retry.MaxGap) // One liar may be at the end of all the ways.
+		return min(r.wait, maxFrontRest) // One liar may be at the end of all the ways.
 	} else if ok {
 		return min(r.wait, retry.MaxRest)
 	}

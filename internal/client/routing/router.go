@@ -27,8 +27,8 @@ type Router struct {
 
 	// Asking a shard's backups has a turn of its own. A primary that is cut off may keep
 	// telling of a map that it cannot give, and would take every turn.
-	changes, failover refresher
-	doubtedAt         atomic.Int64
+	changes, failover                   refresher
+	doubtedSince, doubtedAt, reloadedAt atomic.Int64
 }
 
 // A refresher fetches the map once at a time.

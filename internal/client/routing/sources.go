@@ -19,7 +19,8 @@ import (
 const (
 	// A refresh that comes within freeRefreshGap of the last counts as a retry.
 	minRefreshGap, freeRefreshGap = 50 * time.Millisecond, 250 * time.Millisecond
-	minReloadGap                  = 3 * time.Second
+	// The gap between whole maps is one part in reloadShare of the time for which the map has been doubted, within these.
+	minReloadGap, maxReloadGap, reloadShare = 3 * time.Second, 30 * time.Second, 4
 	// spareNodes is how many nodes are asked when the map's choice will not do.
 	spareNodes = 6
 )
@@ -162,7 +163,12 @@ func (f *refresher) start(r *Router, first []*remote.Node) {
 // Doubt has a seed replace the whole table in the background, unless one has lately. It
 // waits for no refresh, which the nodes of a false map could keep under way for ever.
 func (r *Router) Doubt() {
-	if at := r.doubtedAt.Load(); (at == 0 || remote.Now()-time.Duration(at) > minReloadGap) && r.doubtedAt.CompareAndSwap(at, int64(remote.Now())) {
+	now := remote.Now()
+	if last := r.doubtedAt.Swap(int64(now)); last == 0 || now-time.Duration(last) > minReloadGap {
+		r.doubtedSince.Store(int64(now))
+	}
+	gap := min(max((now-time.Duration(r.doubtedSince.Load()))/reloadShare, minReloadGap), maxReloadGap)
+	if at := r.reloadedAt.Load(); (at == 0 || now-time.Duration(at) > gap) && r.reloadedAt.CompareAndSwap(at, int64(now)) {
 		go func() { _ = r.Load(r.asker.Lifetime, true) }() // Whoever still doubts the map asks again.
 	}
 }

@@ -34,6 +34,7 @@ type Table struct {
 	Nodes   []*remote.Node
 	// byWriteURL has the same nodes. After a change of the map each of their streams asks for its own.
 	byWriteURL map[string]*remote.Node
+	byID       map[wire.Peer]*remote.Node
 
 	shards map[uint32]wire.Route
 	Peers  map[wire.Peer]wire.PeerInfo
@@ -100,9 +101,9 @@ func (t *Table) shardsBeside(changed []wire.Route) map[uint32]wire.Route {
 }
 
 func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, error) {
-	t := &Table{Version: changes.Version, shards: map[uint32]wire.Route{}, Peers: map[wire.Peer]wire.PeerInfo{}}
+	t := &Table{Version: changes.Version, shards: map[uint32]wire.Route{}}
 	if base != nil {
-		t.shards, t.Peers = base.shardsBeside(changes.Routes), maps.Clone(base.Peers)
+		t.shards, t.Peers, t.Nodes, t.byID, t.byWriteURL = base.shardsBeside(changes.Routes), base.Peers, base.Nodes, base.byID, base.byWriteURL
 	}
 	for _, r := range changes.Routes {
 		if len(r.Members)+len(r.Caches) > maxHolders {
@@ -111,27 +112,17 @@ func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, er
 		r.Lo, r.Hi = bytes.Clone(r.Lo), bytes.Clone(r.Hi) // Let go of the reply.
 		t.shards[r.Shard] = r
 	}
-	for _, p := range changes.Peers {
-		if t.Peers[p.ID] = p; p.Removed() {
-			delete(t.Peers, p.ID)
-		}
-	}
-	if len(t.Peers) > remote.MaxKnownNodes {
-		return nil, fmt.Errorf("the shard map has more than %d nodes", remote.MaxKnownNodes)
-	}
-	byID := map[wire.Peer]*remote.Node{}
-	t.byWriteURL = make(map[string]*remote.Node, len(t.Peers))
-	for id, p := range t.Peers {
-		if n, err := d.Node(p.URL); err == nil && !id.IsSealer() {
-			byID[id], t.byWriteURL[p.WriteURL], t.Nodes = n, n, append(t.Nodes, n)
-			d.Locate(n, p.Site)
+	// Most changes name no node, and a large registry's list takes tens of milliseconds to make.
+	if base == nil || len(changes.Peers) > 0 {
+		if err := t.changePeers(changes.Peers, d); err != nil {
+			return nil, err
 		}
 	}
 	t.Routes = make([]Route, 0, len(t.shards))
 	for _, r := range t.shards {
 		next := Route{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, WriteURL: t.Peers[r.Primary].WriteURL, cached: len(r.Caches) > 0}
 		for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Caches) {
-			if n := byID[id]; n != nil && !slices.Contains(next.Holders, n) {
+			if n := t.byID[id]; n != nil && !slices.Contains(next.Holders, n) {
 				next.Holders = append(next.Holders, n)
 			}
 		}
@@ -148,6 +139,29 @@ func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, er
 		return nil, fmt.Errorf("the shard map: %w", err)
 	}
 	return t, nil
+}
+
+// changePeers gives a new table peers and nodes of its own, which are those that it shares with some changes.
+func (t *Table) changePeers(changes []wire.PeerInfo, d *remote.Directory) error {
+	if t.Peers = maps.Clone(t.Peers); t.Peers == nil {
+		t.Peers = map[wire.Peer]wire.PeerInfo{}
+	}
+	for _, p := range changes {
+		if t.Peers[p.ID] = p; p.Removed() {
+			delete(t.Peers, p.ID)
+		}
+	}
+	if len(t.Peers) > remote.MaxKnownNodes {
+		return fmt.Errorf("the shard map has more than %d nodes", remote.MaxKnownNodes)
+	}
+	t.Nodes, t.byID, t.byWriteURL = nil, make(map[wire.Peer]*remote.Node, len(t.Peers)), make(map[string]*remote.Node, len(t.Peers))
+	for id, p := range t.Peers {
+		if n, err := d.Node(p.URL); err == nil && !id.IsSealer() {
+			t.byID[id], t.byWriteURL[p.WriteURL], t.Nodes = n, n, append(t.Nodes, n)
+			d.Locate(n, p.Site)
+		}
+	}
+	return nil
 }
 
 // anyNode returns a random node. With familiar, it looks through a few for one that has

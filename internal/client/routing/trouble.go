@@ -25,12 +25,14 @@ type trouble struct {
 	since    atomic.Int64 // when the attempts began to fail, or zero if one has been decided since
 	last     atomic.Pointer[Cause]
 	lastAt   atomic.Int64
+	triedAt  atomic.Int64 // when the first write left since the last failure, or zero
 	probedAt atomic.Int64 // when a transaction last left for the shard in spite of them
 }
 
 // NoteFailure notes an attempt that decided nothing, and returns for how long none has.
 func (t *trouble) NoteFailure(at time.Duration) time.Duration {
 	t.since.CompareAndSwap(0, int64(at))
+	t.triedAt.Store(0)
 	return at - time.Duration(cmp.Or(t.since.Load(), int64(at)))
 }
 
@@ -51,6 +53,19 @@ func (t *trouble) NoteWorking() {
 
 // Failing reports whether the last attempt at the shard got nowhere.
 func (t *trouble) Failing() bool { return t.since.Load() != 0 }
+
+// NoteLeaving notes that a write is being sent.
+func (t *trouble) NoteLeaving() {
+	if t.Failing() {
+		t.triedAt.CompareAndSwap(0, int64(remote.Now()))
+	}
+}
+
+// UnrefusedSince reports whether a write left before that time, and no attempt has failed since.
+func (t *trouble) UnrefusedSince(at time.Duration) bool {
+	tried := time.Duration(t.triedAt.Load())
+	return tried != 0 && tried <= at
+}
 
 // Down reports whether attempts at the shard keep failing, and none has lately got anywhere.
 func (t *trouble) Down(at time.Duration) bool {

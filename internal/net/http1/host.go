@@ -62,6 +62,8 @@ type Host struct {
 	Observer Observer
 	// Guard may be set before the first request. It is asked about each address of the server before that is dialled.
 	Guard dial.Guard
+	// Pool may be set before the first request. It counts the connections, and may close idle ones.
+	Pool *dial.Pool
 
 	name, address string
 	tls           *tls.Config // nil for plain HTTP

@@ -12,6 +12,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync"
 )
 
 // MaxHeadBytes bounds the first line and the headers of a message, give or take a buffer.
@@ -27,8 +28,22 @@ type Conn struct {
 // NewConn wraps c. Call ExpectHead before each message.
 func NewConn(c net.Conn) *Conn {
 	wrapped := &Conn{Conn: c, limit: io.LimitedReader{R: c}}
-	wrapped.Reader = bufio.NewReader(&wrapped.limit)
+	wrapped.wake()
 	return wrapped
+}
+
+// An idle connection has no reader, which is most of its memory.
+var readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
+func (c *Conn) wake() {
+	c.Reader = readers.Get().(*bufio.Reader)
+	c.Reader.Reset(&c.limit)
+}
+
+// rest gives up the Reader, which must be empty.
+func (c *Conn) rest() {
+	readers.Put(c.Reader)
+	c.Reader = nil
 }
 
 // ExpectHead makes Reader end after MaxHeadBytes.

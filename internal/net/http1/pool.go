@@ -6,23 +6,50 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/dial"
+	"github.com/shardroot/shardroot/internal/net/retry"
 )
 
 // This file opens and keeps a Host's connections.
 
 type hostConn struct {
 	*Conn
-	socket  net.Conn // under any TLS
-	request []byte
-	unwatch func() bool // stops watching the Host's lifetime
+	socket    net.Conn // under any TLS
+	request   []byte
+	unwatch   func() bool // stops watching the Host's lifetime
+	host      *Host
+	idleSince atomic.Int64 // zero while it is in use
 }
 
 func (c *hostConn) close() {
 	c.unwatch()
 	c.socket.Close()
+	c.host.Pool.Remove(c)
+}
+
+// IdleSince implements dial.Kept.
+func (c *hostConn) IdleSince() (time.Duration, bool) {
+	since := c.idleSince.Load()
+	return time.Duration(since), since != 0
+}
+
+// CloseIfIdle implements dial.Kept.
+func (c *hostConn) CloseIfIdle() bool {
+	h := c.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := slices.Index(h.idle, c)
+	if i < 0 {
+		return false
+	}
+	if h.idle = slices.Delete(h.idle, i, i+1); i < h.unused {
+		h.unused--
+	}
+	c.close()
+	return true
 }
 
 // endWith closes c if ctx ends before keep is called, which reports whether c is still open.
@@ -104,7 +131,9 @@ func (h *Host) shakeHands(ctx context.Context) (*hostConn, error) {
 	if h.tls != nil {
 		c = tls.Client(c, h.tls) // The first write shakes hands, in the request's time.
 	}
-	return &hostConn{Conn: NewConn(c), socket: socket, unwatch: context.AfterFunc(h.lifetime, func() { socket.Close() })}, nil
+	kept := &hostConn{Conn: NewConn(c), socket: socket, host: h, unwatch: context.AfterFunc(h.lifetime, func() { socket.Close() })}
+	h.Pool.Add(kept)
+	return kept, nil
 }
 
 func (h *Host) takeIdle() *hostConn {
@@ -116,10 +145,14 @@ func (h *Host) takeIdle() *hostConn {
 	}
 	c := h.idle[last]
 	h.idle, h.unused = slices.Delete(h.idle, last, last+1), min(h.unused, last)
+	c.idleSince.Store(0)
+	c.wake()
 	return c
 }
 
 func (h *Host) putIdle(c *hostConn) {
+	c.rest()
+	c.idleSince.Store(int64(max(retry.Now(), 1)))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.idle = append(h.idle, c); !h.sweeping {

@@ -9,7 +9,7 @@ const (
 	// The gap between the probes of a server is one part in gapShare of the time for which it has failed, from minGap to MaxGap.
 	minGap, gapShare = 20 * time.Millisecond, 4
 	// MaxGap is the longest that a server which is back goes unnoticed, if the budget allows a probe.
-	MaxGap = 400 * time.Millisecond
+	MaxGap = 200 * time.Millisecond
 	// MaxRest is the longest wait that a server can ask for.
 	MaxRest = 5 * time.Second
 )

@@ -33,7 +33,7 @@ const (
 	Repeat Kind = iota
 	// Failover goes to another server that should be able to answer.
 	Failover
-	// Vital is a Failover that many calls wait for. Only a few may be under way.
+	// Vital is any retry that many calls wait for. Only a few may be under way.
 	Vital
 )
 

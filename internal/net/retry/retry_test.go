@@ -89,7 +89,7 @@ func TestABreakerLetsAProbeThroughNowAndThen(t *testing.T) {
 			b.Fail(cause, at)
 		}
 	}
-	if b.Succeed(); probes > 45 || b.Wait(10*time.Second) != 0 {
+	if b.Succeed(); probes > 65 || b.Wait(10*time.Second) != 0 {
 		t.Errorf("there were %d probes, and after an answer the wait is %v", probes, b.Wait(10*time.Second))
 	}
 }

@@ -1,0 +1,90 @@
+package dial
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// maxKept leaves a client connections for reads and for writes to each primary of 8,192 shards, and some to their backups.
+	maxKept = 20_000
+	// To find room, the pool looks at up to maxLooks connections, and closes the longest idle of the first idleSample.
+	maxLooks, idleSample = 64, 4
+)
+
+// A Kept is a connection that its owner keeps for later requests. Its methods are called with none of the pool's locks held.
+type Kept interface {
+	// IdleSince returns when it was last used, by any one clock, and false if it is in use.
+	IdleSince() (time.Duration, bool)
+	// CloseIfIdle reports whether it has begun to close it.
+	CloseIfIdle() bool
+}
+
+// A Pool bounds the connections that one client keeps, to all servers together (journal/wide-clients.md). Only those
+// that are in use can take it past its bound. A nil Pool has none. It is safe for concurrent use.
+type Pool struct {
+	most int
+
+	mu     sync.Mutex
+	kept   []Kept
+	places map[Kept]int
+}
+
+// NewPool returns a pool for so many connections, or if that is zero, for maxKept or three quarters of the process's files.
+func NewPool(most int) *Pool {
+	return &Pool{most: cmp.Or(most, min(fileLimit()/4*3, maxKept)), places: map[Kept]int{}}
+}
+
+// Add counts a new connection until Remove is called, and closes idle ones to make room for it.
+func (p *Pool) Add(c Kept) {
+	if p == nil {
+		return
+	}
+	// Two may go, so that the pool returns to its bound after a time in which all were in use.
+	for range 2 {
+		if victim := p.victim(); victim != nil && victim.CloseIfIdle() {
+			p.Remove(victim)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.places[c], p.kept = len(p.kept), append(p.kept, c)
+}
+
+// victim returns a connection that has long been idle, or nil if there is room or it finds none. A sample
+// costs requests no lock, and unlike a strict order it keeps most connections of a client that visits its servers in turn.
+func (p *Pool) victim() (victim Kept) {
+	var oldest time.Duration
+	for looks, found := 0, 0; looks < maxLooks && found < idleSample; looks++ {
+		p.mu.Lock()
+		if len(p.kept) < p.most {
+			p.mu.Unlock()
+			return nil
+		}
+		c := p.kept[rand.N(len(p.kept))]
+		p.mu.Unlock()
+		if since, idle := c.IdleSince(); idle {
+			if found++; victim == nil || since < oldest {
+				victim, oldest = c, since
+			}
+		}
+	}
+	return victim
+}
+
+// Remove ends the counting of a connection. It may be called again.
+func (p *Pool) Remove(c Kept) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if place, ok := p.places[c]; ok {
+		last := len(p.kept) - 1
+		p.kept[place], p.places[p.kept[last]] = p.kept[last], place
+		p.kept[last], p.kept = nil, p.kept[:last]
+		delete(p.places, c)
+	}
+}
