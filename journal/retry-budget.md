@@ -22,6 +22,7 @@ One that cannot be paid for waits, and a round that has sent nothing does not co
 | What calls earn lapses in a second | An hour of calm would pay for a storm |
 | Retries that are answered in a row earn more and more | A bulk call that met an outage would drain at eight a second. Now 100,000 take 14 round trips |
 | Maps and statements come before failovers, and those before repeats | Reads that poll a dead shard would take every turn |
+| Referrals, and refusals that need no fault, are free in the first round | Of 100 reads of an archived epoch, some never reached the archive |
 | A read that never left its queue costs nothing to move | 200 reads behind a stalling node got 97 hedges |
 | A node whose last four replicas were not ready is asked last | With two thirds of 12 nodes starting, the model sent 1.66 requests a read. Now it is 1.02 |
 | A write goes at once when its shard has news: another primary, a decision, another kind of failure, or a write that was not refused | It would miss the shard's return, or not learn that it is down. TypeScript's refusal took 34 s, and not 20 |
@@ -30,11 +31,12 @@ A node's `Retry-After-Ms`, or else its `Retry-After`, is obeyed for up to 5 s. W
 It never holds back another node. Through a front one liar may be at the end of every way, so there it counts for 0.4 s at most.
 
 Writes that are refused as `overloaded` or `rate_limited` are outside the budget. The node's credit already paces them, and if they waited here, newer writes would take their turns until their patience ran out.
+So are the reads that a front refuses for their rate, which [its throttle](fronts.md) paces.
 
 Between nodes, the dials of streams that have failed have the same budget, which the messages for those peers earn. A peer that takes no connection is dialled for a call only as often as the breaker allows.
 That was not measured.
 
-TypeScript has no breaker for nodes that give no reply. Its calls fail at once when every seed is down, so they would have failed on stale news. It has no map for reads, so one referral is free.
+TypeScript has no breaker for nodes that give no reply. Its calls fail at once when every seed is down, so they would have failed on stale news.
 
 ## What was measured
 

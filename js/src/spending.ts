@@ -9,6 +9,10 @@ const [MAX_REST_MS, MAX_FRONT_REST_MS] = [5000, 400];
 /** A call that the budget holds back tries again after pauses that double. */
 const [FIRST_PAUSE_MS, MAX_PAUSE_MS] = [50, 400];
 
+/** An honest refusal names no more nodes than this. */
+const MAX_NAMED = 24;
+const LASTING = ["outside_window", "not_found", "bad_input"];
+
 /** The waits that nodes have named, and the errors that did so. */
 export class Rests {
   private readonly byURL = new Map<string, { until: number; cause: Error }>();
@@ -39,7 +43,8 @@ export class Spending {
   asked = false;
   /** It waits for the budget only until this has passed. */
   deadline: () => number = () => Infinity;
-  private referred = false;
+  /** The nodes to which it has been referred. */
+  private readonly named = new Set<string>();
   private readonly own = new Rests();
   /** The errors that stand for requests which were not sent. */
   private readonly unsent = new WeakSet<Error>();
@@ -94,9 +99,19 @@ export class Spending {
     // The nodes that it names hold this call's key, and no other's.
     if (waitMs > 0 && refusal?.code === "overloaded") this.rests?.note(url, waitMs, new RefusedError(refusal.code, "it has asked for a wait", []));
     else if (waitMs > 0) this.own.note(url, waitMs, error);
-    // A client has no map, so one referral is a part of any read.
-    if (refusal?.code === "not_held" && refusal.nodes.length > 0 && !this.referred) [this.referred, this.free] = [true, this.free + 1];
+    // A front's throttle paces what follows its own refusals.
+    if (refusal ? this.isUsual(url, refusal) : !this.rests && pushesBack(error)) this.free++;
     else if (paid) this.budget.failed();
+  }
+
+  /**
+   * Reports whether reads meet such a refusal without any fault, so that the next request is no retry. A client has no map, so
+   * seeds refer it to holders, and those perhaps to archives. And each must be heard before an epoch counts as gone.
+   */
+  private isUsual(url: string, { code, referrals }: RefusedError): boolean {
+    const before = this.named.size;
+    if (code === "not_held") for (const other of referrals.slice(0, MAX_NAMED)) this.named.add(other);
+    return this.kind !== "repeat" && (code === "not_held" ? this.named.size > before || this.named.has(url) : LASTING.includes(code));
   }
 
   /** A front's own wish is its throttle's business. */

@@ -7,7 +7,7 @@
 # do that to so many nodes, "silent" stops every process, and "slow" lets the nodes run for a twentieth of the time.
 # "one-slow" takes about half of the time of the first shard's primary, in stops of 40 ms.
 set -euo pipefail
-: "${NODES:=9}" "${SHARDS:=128}" "${WRITES:=500}" "${READS:=1000}"
+: "${PROGRAM:?}" "${LOADER:?}" "${NODES:=9}" "${SHARDS:=128}" "${WRITES:=500}" "${READS:=1000}"
 work=$(mktemp -d) started=()
 stop() {
 	kill -CONT "${started[@]}" 2>/dev/null || true

@@ -481,6 +481,8 @@ func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
 	if s.record(n, err); errors.Is(err, remote.ErrNotSent) {
 		s.credit, s.transient = s.credit+1, true
 		return
+	} else if s.isUsual(n, err) {
+		s.credit++
 	} else if retried {
 		s.asker.Retries.Failed()
 	}

@@ -1,11 +1,13 @@
 package asking
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/retry"
 )
 
@@ -51,6 +53,17 @@ func (s *asking[T]) affords(kind retry.Kind) bool {
 	}
 	s.starved = s.paid && !s.asker.Retries.Take(kind, remote.Now()) && !s.takeBack()
 	return !s.starved
+}
+
+// isUsual reports whether a refusal is one that reads meet without any fault, so that the next request is no retry.
+// The holders refer the readers of an old epoch to archives, and each must be heard before an epoch counts as gone.
+// A front that limits the rate is no fault either, and its throttle paces what follows.
+func (s *asking[T]) isUsual(n *remote.Node, err error) bool {
+	if proxy, _ := errors.AsType[*remote.ProxyReply](err); proxy.PushesBack() {
+		return n.IsFront()
+	}
+	code := remote.CodeOf(err)
+	return s.round == 0 && (code == httpwire.NotHeld && s.seeds == nil || code == httpwire.OutsideWindow || code == httpwire.NotFound || code == httpwire.BadInput)
 }
 
 // takeBack withdraws a request that is still in a queue, so that another can go in its place, and reports whether there was one.

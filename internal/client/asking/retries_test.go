@@ -1,3 +1,7 @@
+// The race detector crashes on this many goroutines in a bubble.
+
+//go:build !race
+
 package asking
 
 import (
@@ -115,7 +119,6 @@ func TestNoFaultMultipliesReads(t *testing.T) {
 	} {
 		for _, nodes := range []int{12, 30_000} {
 			t.Run(fmt.Sprint(name, " of ", nodes), func(t *testing.T) {
-				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					load, failed, slowest := storm(t, nodes, test.fault)
 					t.Logf("%.2f requests a read, and %d failed or were slow", load, failed)

@@ -23,6 +23,8 @@ type Conn struct {
 	// A settled connection has finished its handshake, and a trusted one showed a credential in it.
 	settled bool // port.mu guards it
 	trusted atomic.Bool
+	// firstRequestBy is until when the request that came with its handshake may be unread. port.mu guards it.
+	firstRequestBy time.Duration
 	// closingBytes is its part of the port's. port.mu guards it.
 	closingBytes int64
 
@@ -79,7 +81,7 @@ func (c *Conn) Charge(bytes int64) {
 		defer p.mu.Unlock()
 		most := 2 * p.limits.MemoryBytes
 		// A search that has found only the busy is not made again for each of their requests.
-		if p.heldBytes.Load() > most || now()-p.chargedAt >= retryPause {
+		if p.heldBytes.Load() > most || !c.isLight() && !c.trusted.Load() || now()-p.chargedAt >= retryPause {
 			if !p.makeRoom(c, 0, 0, 0, true) {
 				p.chargedAt = now()
 			}
@@ -158,7 +160,7 @@ func (c *Conn) settle(trusted bool) {
 		p.trusted++
 		p.trustedBytes.Add(c.heldBytes)
 	}
-	c.settled = true
+	c.settled, c.firstRequestBy = true, now()+p.limits.Grace
 	c.trusted.Store(trusted)
 	p.crowd.wake()
 }

@@ -78,14 +78,18 @@ func (c *Conn) Dismiss() bool {
 func (c *Conn) isBusy(at time.Duration) bool {
 	unused, busy := at-time.Duration(c.usedAt.Load()), c.port.limits.Busy
 	if c.trusted.Load() {
-		return (c.owed.Load() > 0 || busy != 0) && unused < answerGrace
+		return (c.owed.Load() > 0 || busy != 0) && unused < answerGrace || at < c.firstRequestBy
 	}
 	if busy == 0 || unused >= busy || c.port.limits.Grace != 0 { // A port with handshakes is not for strangers.
 		return false
 	}
+	return c.isLight() || c.port.heldBytes.Load() <= c.port.limits.MemoryBytes
+}
+
+func (c *Conn) isLight() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.heldBytes <= usualBytes || c.port.heldBytes.Load() <= c.port.limits.MemoryBytes
+	return c.heldBytes <= usualBytes
 }
 
 // hasGrace reports whether c is in its handshake, and may yet be silent for longer. The caller holds mu.
@@ -105,7 +109,7 @@ func (p *Port) hasFewStrangers() bool { return len(p.open)-p.trusted <= len(p.op
 // evict takes c out of the port, which ends its requests' contexts, and closes it. The caller holds mu.
 func (p *Port) evict(c *Conn) {
 	c.closingBytes = p.remove(c)
-	if p.closingBytes += c.closingBytes; p.limits.Busy != 0 && c.owed.Load() > 0 {
+	if p.closingBytes += c.closingBytes; p.limits.Busy != 0 && c.owed.Load() > 0 && (c.trusted.Load() || c.closingBytes <= usualBytes) {
 		time.AfterFunc(lastWords, func() { c.Conn.Close() })
 	} else {
 		c.Conn.Close()
