@@ -234,7 +234,12 @@ func (s *asking[T]) giveUp(ctx context.Context) error {
 }
 
 func (s *asking[T]) beginRound() {
-	s.next, s.transient, s.asked = 0, false, false
+	// If the others have given their last word, the second round is only for the nodes that the first passed over.
+	passed, onlyThose := s.passed, s.round == 1 && s.asked && !s.transient
+	if s.next, s.transient, s.asked, s.passed = 0, false, false, nil; onlyThose {
+		s.queue = passed
+		return
+	}
 	if s.Only != nil {
 		s.queue = []*remote.Node{s.Only}
 		return
@@ -245,7 +250,7 @@ func (s *asking[T]) beginRound() {
 
 func (s *asking[T]) mayRepeat() bool {
 	gone := s.OfWatch && errors.Is(s.failure(), remote.ErrOutsideWindow) // A watcher may have many such epochs to pass.
-	return s.Only == nil && s.transient && !s.lastResort && (s.round+1 < maxRounds || !s.asked) && !gone
+	return s.Only == nil && (s.transient || len(s.passed) > 0) && !s.lastResort && (s.round+1 < maxRounds || !s.asked) && !gone
 }
 
 // askNext asks the next node that a seed leads to or the round has, and reports whether there was one.

@@ -23,6 +23,8 @@ type cost struct {
 	// starved says that the next node is waiting for the budget, as it has for so many pauses.
 	starved bool
 	pauses  int
+	// passed has the nodes that the round has passed over.
+	passed []*remote.Node
 	// notBefore has the times that nodes have named for putting this question again.
 	notBefore map[*remote.Node]time.Duration
 }
@@ -40,7 +42,7 @@ func (s *asking[T]) passesOver(n *remote.Node) bool {
 	if s.waitFor(n, remote.Now()) == 0 {
 		return false
 	}
-	if s.transient = true; s.failures[n] == nil {
+	if s.passed = append(s.passed, n); s.failures[n] == nil {
 		s.record(n, n.Breaker.Cause())
 	}
 	return true

@@ -1,7 +1,3 @@
-// The race detector crashes on this many goroutines in a bubble.
-
-//go:build !race
-
 package asking
 
 import (
@@ -129,4 +125,22 @@ func TestNoFaultMultipliesReads(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestANodeThatWasPassedOverIsAskedWithoutThoseThatHaveRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, time.Minute)
+		r.other.Breaker.Fail(errors.New("down"), remote.Now())
+		refusals := 0
+		r.Start, r.Fetch = nil, func(_ context.Context, n *remote.Node) (*int, error) {
+			if n == r.other {
+				return new(int), nil
+			}
+			refusals++
+			return nil, &remote.Refusal{Code: string(httpwire.OutsideWindow)}
+		}
+		if err := r.Run(t.Context(), r.asker); err != nil || refusals != 1 {
+			t.Errorf("got %v after %d refusals, want an answer after one", err, refusals)
+		}
+	})
 }
