@@ -18,7 +18,8 @@ const (
 	maxShun  = 8 * time.Second
 	liarShun = time.Minute
 
-	recentSilence = time.Second
+	// A node that has owed a reply for leastSilence gets only probes, if it was asked within recentSilence.
+	leastSilence, recentSilence = 400 * time.Millisecond, time.Second
 	// A node counts as starting once so many of its replicas in a row have not been ready.
 	startingRun = 4
 
@@ -115,10 +116,11 @@ func (n *Node) NoteReplica(ready bool) {
 var errSilent = errors.New("it has stopped answering")
 
 // NoteSilent notes that the node has answered nobody since it was asked at some time, while another has taken its place.
-// A request that was lost long ago does not show that the next would be.
+// Neither a request that was lost long ago nor a race that was lost narrowly shows that the next would be.
 func (n *Node) NoteSilent(askedAt time.Duration) {
-	if n.Shun(); Now()-askedAt < recentSilence {
-		n.Breaker.Fail(fmt.Errorf("%s: %w", n.URL, errSilent), Now())
+	at := Now()
+	if n.Shun(); at-askedAt < recentSilence && max(at-askedAt, n.SilentFor(at)) >= leastSilence {
+		n.Breaker.Fail(fmt.Errorf("%s: %w", n.URL, errSilent), at)
 	}
 }
 

@@ -23,3 +23,12 @@ func TestSlowRepliesToReadsCountAsStalls(t *testing.T) {
 		t.Error("the node is not known to stall")
 	}
 }
+
+func TestOnlyALongAndRecentSilenceKeepsRequestsFromANode(t *testing.T) {
+	for silence, want := range map[time.Duration]bool{time.Millisecond: false, leastSilence: true, time.Minute: false} {
+		n := new(Node)
+		if n.NoteSilent(Now() - silence); n.Breaker.Failing() != want {
+			t.Errorf("after a silence of %v, the node is failing: %v", silence, !want)
+		}
+	}
+}
