@@ -25,6 +25,8 @@ const (
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
 	reach = 4
+	// For warmTime after a shard gets caches, a read waits for its own. Any other would have to ask that for the page.
+	warmTime = time.Second
 )
 
 // A roster says which holders of a route share its reads. It never changes.
@@ -41,6 +43,8 @@ type roster struct {
 	// wide says that only caches serve. Each then has so few pages that it can fetch its neighbours' too. One that
 	// fails keeps its place, so that only its own keys move, half of them to each side.
 	wide bool
+	// warmAt is when the caches that serve will have fetched their pages.
+	warmAt int64
 }
 
 // strips returns in how many parts of equal load the keys are cut.
@@ -90,8 +94,11 @@ func (r *roster) able(strip int) (first, second *remote.Node) {
 // strays reports whether single reads may leave a serving holder that lags. A few stray reads have a holder
 // ready all the pages that they touch, so each member would do that for the whole shard (journal/hot-shard.md).
 func (r *roster) strays(home int, at int64) bool {
-	return r.shares == nil || r.serving[home].SilentFor(time.Duration(at)) > asking.MaxHedgeDelay
+	return r.shares == nil && at >= r.warmAt || r.serving[home].SilentFor(time.Duration(at)) > asking.MaxHedgeDelay
 }
+
+// cold reports whether the shard has only just got its caches.
+func (r *roster) cold(at int64) bool { return r.shares == nil && at < r.warmAt }
 
 // rosterAt returns the roster of a route that has holders.
 func (r *Route) rosterAt(at int64) *roster {
@@ -129,6 +136,9 @@ func (r *Route) rosterAt(at int64) *roster {
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.Holders[:max(1, r.members)]
+	}
+	if fresh.warmAt = at + int64(warmTime); old != nil && old.shares == nil {
+		fresh.warmAt = old.warmAt
 	}
 	if len(caches) == 0 {
 		if fresh.shares = new(shares); old != nil && old.shares != nil && at-old.until < int64(time.Second) {
@@ -168,7 +178,8 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	}
 	first, second := roster.able(strip)
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.Lags(second, 2) && roster.strays(roster.home(strip), at) || roster.wide && slower(first, second, time.Duration(at)) || first.GivesWayTo(second) {
+	lags := first.Lags(second, 2) || roster.wide && slower(first, second, time.Duration(at))
+	if lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second) {
 		first, second = second, first
 	}
 	// Members come early, since caches refer some questions to them. An
@@ -193,11 +204,18 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	}
 	roster := r.rosterAt(at)
 	strip, holders := r.spreadOf().home(key, roster.strips()), min(reach, len(roster.serving))
+	first, second := roster.able(strip)
 	if !roster.strays(roster.home(strip), at) {
 		holders = 1
+	} else if roster.wide {
+		holders = 2 // Under a flood each cache would otherwise fetch several others' pages.
 	}
 	for i := range holders {
-		if n := roster.nearby(strip, i); n.LatestBacklog() < remote.ShortQueue && (!roster.wide || !failed(n)) {
+		n := roster.nearby(strip, i)
+		if roster.wide {
+			n = [...]*remote.Node{first, second}[i]
+		}
+		if n.LatestBacklog() < remote.ShortQueue {
 			if n == from {
 				return nil
 			}
@@ -207,10 +225,11 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	return from
 }
 
-// Divided reports whether the shard is hot, and each of a few holders is asked about a large part of its keys.
+// Divided reports whether the shard is hot, and each of a few holders is asked about a large part of its keys,
+// or has yet to fetch its own.
 func (h *History) Divided() bool {
-	roster := h.roster.Load()
-	return int64(remote.Now()) < h.hotUntil.Load() && (roster == nil || !roster.wide)
+	roster, at := h.roster.Load(), int64(remote.Now())
+	return at < h.hotUntil.Load() && (roster == nil || !roster.wide || roster.cold(at))
 }
 
 func (h *History) spreadOf() *spread {

@@ -32,6 +32,9 @@ func hotRoute(caches, ready int) *Route {
 	r.hotUntil.Store(math.MaxInt64)
 	r.spreadOf().inUse.Store(&sample)
 	r.spreadOf().last = sample // The next is then a full one, which no test reads enough for.
+	if caches > 0 {
+		r.roster.Store(new(roster)) // They are warm.
+	}
 	return r
 }
 
@@ -120,7 +123,7 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	if r.Relief(key, caches[0]) != nil {
 		t.Error("a read moved from its own holder's short queue")
 	}
-	for i := range reach {
+	for i := range 2 {
 		if got := r.Relief(key, overrun); got != caches[i] {
 			t.Errorf("with %d queues full, a read moved to cache %d", i, slices.Index(caches, got))
 		}
@@ -132,6 +135,21 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	if caches[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != caches[1] {
 		t.Error("a new read did not pass over a queue four times its neighbour's")
 	}
+}
+
+func TestReadsWaitForTheirOwnCacheWhileAllAreCold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		r := hotRoute(8, 8)
+		r.roster.Store(nil)
+		r.Holders[testMembers].PretendBacklog(longQueue, 0)
+		if got := firstAsked(r, 0); got != testMembers || !r.Divided() {
+			t.Errorf("at first a read went to holder %d, and Divided() = %v", got, r.Divided())
+		}
+		if time.Sleep(warmTime); firstAsked(r, 0) != testMembers+1 {
+			t.Errorf("later it went to holder %d", firstAsked(r, 0))
+		}
+	})
 }
 
 func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {

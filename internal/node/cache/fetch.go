@@ -55,6 +55,14 @@ type ask struct {
 	dueAt   time.Duration // never once it is overdue
 }
 
+// patience returns for how long a's source may answer nothing at all.
+func (a *ask) patience() time.Duration {
+	if a.member {
+		return memberPatience
+	}
+	return cachePatience
+}
+
 func (c *Cache) source(p wire.Peer) *source {
 	if c.sources[p] == nil {
 		c.sources[p] = new(source)
@@ -91,7 +99,7 @@ func (c *Cache) pass() {
 	now := c.env.Now()
 	c.due = never
 	c.asks = slices.DeleteFunc(c.asks, func(a *ask) bool {
-		if now >= a.dueAt {
+		if a.dueAt != never && now >= min(a.dueAt, a.sentAt+askLife) {
 			c.source(a.to).silent, a.dueAt = true, never
 			c.requeue(a, func(int) bool { return true })
 		}
@@ -228,10 +236,8 @@ func (c *Cache) newAsk(to wire.Peer, member, whole bool, now time.Duration) *ask
 		c.lastID = c.env.Rand().Uint64() >> 32 // A reply to an earlier boot must not pass for a lie.
 	}
 	c.lastID++
-	a := &ask{to: to, message: wire.WantPages{ID: c.lastID}, whole: whole, member: member, sentAt: now, dueAt: now + cachePatience}
-	if member {
-		a.dueAt = now + memberPatience
-	}
+	a := &ask{to: to, message: wire.WantPages{ID: c.lastID}, whole: whole, member: member, sentAt: now}
+	a.dueAt = now + a.patience()
 	src := c.source(to)
 	if src.asks++; whole {
 		src.whole++
@@ -243,6 +249,11 @@ func (c *Cache) newAsk(to wire.Peer, member, whole bool, now time.Duration) *ask
 func (c *Cache) onSupplied(from wire.Peer, m *wire.SuppliedPages) {
 	if src := c.sources[from]; src != nil {
 		src.silent = false
+	}
+	for _, a := range c.asks {
+		if a.to == from && a.dueAt != never { // It is only busy, and another source would double the work.
+			a.dueAt = c.env.Now() + a.patience()
+		}
 	}
 	if i := slices.IndexFunc(c.asks, func(a *ask) bool { return a.to == from && a.message.ID == m.ID }); i >= 0 {
 		c.unchecked = append(c.unchecked, &reply{ask: c.asks[i], supplies: m.Supplies})
