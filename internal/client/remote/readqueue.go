@@ -380,11 +380,11 @@ func (b *Batcher) sendReadBatch(ctx context.Context, n *Node, batch []KeyRead) {
 
 // Lags reports whether over so many times more reads wait for n than for the holder next to it.
 func (n *Node) Lags(next *Node, times int32) bool {
-	return n.backlog() > times*next.backlog()+ShortQueue
+	return n.Backlog() > times*next.Backlog()+ShortQueue
 }
 
-// backlog returns how many reads of single keys wait for n, at any epoch.
-func (n *Node) backlog() int32 { return n.latestReads.length.Load() + n.namedReads.length.Load() }
+// Backlog returns how many reads of single keys wait for n, at any epoch.
+func (n *Node) Backlog() int32 { return n.latestReads.length.Load() + n.namedReads.length.Load() }
 
 // LatestBacklog returns how many reads of single keys wait for n at the latest epoch.
 func (n *Node) LatestBacklog() int32 { return n.latestReads.length.Load() }

@@ -25,8 +25,9 @@ const (
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
 	reach = 4
-	// For warmTime after a shard gets caches, a read waits for its own. Any other would have to ask that for the page.
-	warmTime = time.Second
+	// For warmTime after a shard gets caches, a read goes to no cache but its own, since any other would have to ask that
+	// for the page. It stays with the primary if coldReads more wait for the cache.
+	warmTime, coldReads = 2 * time.Second, 2
 )
 
 // A roster says which holders of a route share its reads. It never changes.
@@ -181,6 +182,11 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	lags := first.Lags(second, 2) || roster.wide && slower(first, second, time.Duration(at))
 	if lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second) {
 		first, second = second, first
+	}
+	if roster.cold(at) && len(roster.members) > 0 && !failed(roster.members[0]) && !roster.members[0].Refusing(time.Duration(at)) {
+		if primary := roster.members[0]; first.Backlog() > primary.Backlog()+coldReads {
+			first, second = primary, first
+		}
 	}
 	// Members come early, since caches refer some questions to them. An
 	// ask passes over the nodes that a list repeats.

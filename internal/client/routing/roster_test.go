@@ -137,12 +137,16 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	}
 }
 
-func TestReadsWaitForTheirOwnCacheWhileAllAreCold(t *testing.T) {
+func TestReadsGoToTheirOwnCacheOrThePrimaryWhileAllAreCold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - remote.Now())
 		r := hotRoute(8, 8)
 		r.roster.Store(nil)
 		r.Holders[testMembers].PretendBacklog(longQueue, 0)
+		if got := firstAsked(r, 0); got != 0 {
+			t.Errorf("while the primary had time, a read went to holder %d", got)
+		}
+		r.Holders[0].PretendBacklog(longQueue, 0)
 		if got := firstAsked(r, 0); got != testMembers || !r.Divided() {
 			t.Errorf("at first a read went to holder %d, and Divided() = %v", got, r.Divided())
 		}
