@@ -98,6 +98,12 @@ func (r *roster) strays(home int, at int64) bool {
 	return r.shares == nil && at >= r.warmAt || r.serving[home].SilentFor(time.Duration(at)) > asking.MaxHedgeDelay
 }
 
+// keepsUp reports whether a holder may be given another's reads. A cache has to fetch their pages, and if all
+// were late and did that, they would only fall further behind.
+func (r *roster) keepsUp(n *remote.Node, at int64) bool {
+	return !r.wide || n.Backlog() < remote.ShortQueue && n.Load(time.Duration(at)) < 2*lagMargin
+}
+
 // cold reports whether the shard has only just got its caches.
 func (r *roster) cold(at int64) bool { return r.shares == nil && at < r.warmAt }
 
@@ -180,7 +186,7 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	first, second := roster.able(strip)
 	// Fixed shares would hold every holder to the pace of the slowest.
 	lags := first.Lags(second, 2) || roster.wide && slower(first, second, time.Duration(at))
-	if lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second) {
+	if (lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second)) && roster.keepsUp(second, at) {
 		first, second = second, first
 	}
 	if roster.cold(at) && len(roster.members) > 0 && !failed(roster.members[0]) && !roster.members[0].Refusing(time.Duration(at)) {
@@ -214,7 +220,9 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	if !roster.strays(roster.home(strip), at) {
 		holders = 1
 	} else if roster.wide {
-		holders = 2 // Under a flood each cache would otherwise fetch several others' pages.
+		if holders = 2; !roster.keepsUp(second, at) {
+			holders = 1
+		}
 	}
 	for i := range holders {
 		n := roster.nearby(strip, i)

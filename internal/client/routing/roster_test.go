@@ -132,8 +132,11 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	if r.Relief(key, overrun) != overrun {
 		t.Error("a read did not stay though no holder near its key had room")
 	}
-	if caches[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != caches[1] {
-		t.Error("a new read did not pass over a queue four times its neighbour's")
+	if caches[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != caches[0] {
+		t.Error("a new read left its cache for one that is late too")
+	}
+	if caches[1].PretendBacklog(remote.ShortQueue/2, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != caches[1] {
+		t.Error("a new read did not pass over a queue eight times its neighbour's")
 	}
 }
 

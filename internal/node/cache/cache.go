@@ -69,6 +69,7 @@ type Cache struct {
 	unchecked []*reply
 	checking  int // jobs
 	sources   map[wire.Peer]*source
+	usual     time.Duration // from a request to the pages that it brought
 	lastID    uint64
 	due       time.Duration
 

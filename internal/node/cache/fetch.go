@@ -28,6 +28,8 @@ const (
 	emptyPatience, homeRest = 600 * time.Millisecond, 2 * time.Second
 	// A source that has refused the newest cut, as a member does while it recovers, is not asked for refusalRest.
 	refusalRest = 100 * time.Millisecond
+	// No source is left before slowFactor times the usual time to a useful reply, in which each counts for one part in usualReplies.
+	slowFactor, usualReplies = 8, 4
 	// retryGap is the pause after a source has had nothing yet.
 	retryGap = 5 * time.Millisecond
 )
@@ -56,11 +58,16 @@ type ask struct {
 }
 
 // patience returns for how long a's source may answer nothing at all.
-func (a *ask) patience() time.Duration {
+func (c *Cache) patience(a *ask) time.Duration {
 	if a.member {
-		return memberPatience
+		return c.stretched(memberPatience)
 	}
-	return cachePatience
+	return c.stretched(cachePatience)
+}
+
+// stretched lengthens a patience while all sources are slow. To turn to another would then only add to their work.
+func (c *Cache) stretched(patience time.Duration) time.Duration {
+	return min(max(patience, slowFactor*c.usual), needLife)
 }
 
 func (c *Cache) source(p wire.Peer) *source {
@@ -237,7 +244,7 @@ func (c *Cache) newAsk(to wire.Peer, member, whole bool, now time.Duration) *ask
 	}
 	c.lastID++
 	a := &ask{to: to, message: wire.WantPages{ID: c.lastID}, whole: whole, member: member, sentAt: now}
-	a.dueAt = now + a.patience()
+	a.dueAt = now + c.patience(a)
 	src := c.source(to)
 	if src.asks++; whole {
 		src.whole++
@@ -252,7 +259,7 @@ func (c *Cache) onSupplied(from wire.Peer, m *wire.SuppliedPages) {
 	}
 	for _, a := range c.asks {
 		if a.to == from && a.dueAt != never { // It is only busy, and another source would double the work.
-			a.dueAt = c.env.Now() + a.patience()
+			a.dueAt = c.env.Now() + c.patience(a)
 		}
 	}
 	if i := slices.IndexFunc(c.asks, func(a *ask) bool { return a.to == from && a.message.ID == m.ID }); i >= 0 {
