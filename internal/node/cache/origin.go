@@ -12,6 +12,8 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	pagestate "github.com/shardroot/shardroot/internal/node/store/state"
 )
 
 // This file has the two places from which pages are supplied: a replica, and the cache itself.
@@ -35,6 +37,8 @@ type origin interface {
 	heads(key []byte) (*page.Page, error)
 	// encode lends yield each of some ascending records, with its value if that is short.
 	encode(records []page.Record, yield func(record)) error
+	// written returns the records of some keys that were written since a base, if that is known without reading pages.
+	written(base origin, keys wire.KeyRange) (records []byte, known bool)
 	// whole gives some touching pages all their records, and returns for how many that was before they had passed maxBytes.
 	// It returns zero if encode is the better way.
 	whole(pages []wire.ProvenPage, maxBytes int) (int, error)
@@ -115,6 +119,34 @@ func (o *replicaOrigin) encode(records []page.Record, yield func(record)) error 
 		yield(r)
 		return true
 	}))
+}
+
+// written has the answer for the batches that are not stored yet, and so for nearly all that caches follow.
+func (o *replicaOrigin) written(base origin, keys wire.KeyRange) (records []byte, known bool) {
+	from, ok := base.(*replicaOrigin)
+	if !ok {
+		return nil, false
+	}
+	var changes []rows.Change // the newest first
+	for l := o.Version.Top(); l != from.Version.Top(); {
+		d := l.Delta()
+		if d == nil || d.Merges {
+			return nil, false
+		}
+		changes, l = append(changes, pagestate.ChangesWithin(d.Changes, keys.Lo, keys.Hi)...), d.Below
+	}
+	slices.SortStableFunc(changes, func(a, b rows.Change) int { return bytes.Compare(a.Key, b.Key) })
+	for _, c := range slices.CompactFunc(changes, func(a, b rows.Change) bool { return bytes.Equal(a.Key, b.Key) }) {
+		switch {
+		case c.Deleted:
+			records = appendRecord(records, &c.Record, deleted, nil)
+		case len(c.Value) > maxInlineBytes || o.meanBytes() > maxInlineMeanBytes:
+			records = appendRecord(records, &c.Record, leftOut, nil)
+		default:
+			records = appendRecord(records, &c.Record, uint16(len(c.Value)), c.Value)
+		}
+	}
+	return records, len(records) <= maxPageBytes
 }
 
 // whole checks nothing, since the cache does.
@@ -225,6 +257,8 @@ func (o *cacheOrigin) encode(records []page.Record, yield func(record)) error {
 	}
 	return nil
 }
+
+func (*cacheOrigin) written(origin, wire.KeyRange) ([]byte, bool) { return nil, false }
 
 func (o *cacheOrigin) whole(pages []wire.ProvenPage, maxBytes int) (done int, _ error) {
 	for ; done < len(pages) && maxBytes > 0; done++ {

@@ -279,8 +279,13 @@ func (s *supplier) supplyPages(o, base origin, w *wire.PageWant, supply *wire.Su
 			break
 		}
 		var old []page.Record
-		same := false
-		if supply.Based {
+		var written []byte
+		same := false // as the asker has it, but for what was written
+		if supply.Based && w.Held.Has(at.Lo) && bytes.Equal(page.MinBound(at.Hi, w.Held.Hi), at.Hi) {
+			written, same = o.written(base, at.KeyRange)
+		}
+		if supply.Based && !same {
+			written = nil
 			if old, same, held = heldOf(base, at, w.Held); !held && len(supply.Pages) > 0 {
 				break
 			}
@@ -298,8 +303,8 @@ func (s *supplier) supplyPages(o, base origin, w *wire.PageWant, supply *wire.Su
 		if sizeBytes > maxPageBytes {
 			return errNotHeld
 		}
-		supply.Pages, sizes = append(supply.Pages, wire.ProvenPage{Slot: at.slot, Keys: at.KeyRange}), append(sizes, sizeBytes)
-		s.sent[sentPage{o, at.slot}], s.sizeBytes = true, s.sizeBytes+sizeBytes
+		supply.Pages, sizes = append(supply.Pages, wire.ProvenPage{Slot: at.slot, Keys: at.KeyRange, Records: written}), append(sizes, sizeBytes)
+		s.sent[sentPage{o, at.slot}], s.sizeBytes = true, s.sizeBytes+sizeBytes+len(written)
 		if key = at.Hi; len(key) == 0 || !page.Below(key, w.Keys.Hi) {
 			break
 		}
@@ -381,7 +386,7 @@ func appendEdits(edits []edit, records []page.Record, number int, old, now []pag
 // encodeEdits gives pages their records, whose values it reads together. sizes has about the size of each page's.
 func encodeEdits(o origin, edits []edit, records []page.Record, pages []wire.ProvenPage, sizes []int) error {
 	for i := range pages {
-		pages[i].Records = make([]byte, 0, sizes[i]+sizes[i]/8)
+		pages[i].Records = slices.Grow(pages[i].Records, sizes[i]+sizes[i]/8)
 	}
 	deletions := func() {
 		for ; len(edits) > 0 && edits[0].deleted != nil; edits = edits[1:] {
