@@ -94,7 +94,7 @@ func (c *Cache) build(r *reply) error {
 	}
 	b := builders.Get()
 	defer builders.Put(b)
-	defer func() { clear(b.heads[:cap(b.heads)]); clear(b.values[:cap(b.values)]) }()
+	defer func() { clear(b.values[:cap(b.values)]) }()
 	b.params, r.entries = c.cfg.Params, make([][]*entry, len(r.needs))
 	var data *commitment.Point
 	for i := range r.supplies {

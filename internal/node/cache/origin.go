@@ -232,7 +232,7 @@ func (o *cacheOrigin) place(key []byte) (place, bool) {
 
 func (o *cacheOrigin) heads(key []byte) (*page.Page, error) {
 	e := o.pages.find(key)
-	return e.heads(make([]page.Record, 0, len(e.starts))), nil
+	return e.heads(), nil
 }
 
 func (o *cacheOrigin) recordBytes() int {
@@ -240,7 +240,7 @@ func (o *cacheOrigin) recordBytes() int {
 		return recordHeadBytes
 	}
 	e := o.pages[len(o.pages)/2]
-	return len(e.body.records) / max(1, len(e.starts))
+	return e.liveBytes / max(1, len(e.starts))
 }
 
 func (o *cacheOrigin) encode(records []page.Record, yield func(record)) error {
@@ -264,7 +264,7 @@ func (o *cacheOrigin) whole(pages []wire.ProvenPage, maxBytes int) (done int, _ 
 	for ; done < len(pages) && maxBytes > 0; done++ {
 		p := &pages[done]
 		e := o.pages.find(p.Keys.Lo)
-		p.Records = e.appendRecords(make([]byte, 0, len(e.body.records)+len(e.extra)))
+		p.Records = e.appendRecords(make([]byte, 0, e.liveBytes))
 		maxBytes -= len(p.Records)
 	}
 	return done, nil

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -74,10 +75,14 @@ type heldPage struct {
 	digest scheme.Scalar
 	tree   page.Tree
 	// starts has the place of each record in the body, or counting on from its end, in extra.
-	starts  []uint32
-	body    *body
-	extra   []byte
-	counted uint64
+	starts []uint32
+	// prefixes has the first bytes of each key after the skip that all share. A search among them touches few records.
+	prefixes  []uint32
+	skip      int
+	liveBytes int // of the records in the body and in extra that are still the page's
+	body      *body
+	extra     []byte
+	counted   uint64
 }
 
 func (p *heldPage) record(i int) record {
@@ -88,9 +93,27 @@ func (p *heldPage) record(i int) record {
 	return p.extra[at-len(p.body.records):]
 }
 
-// search returns the place of the first record at or after key.
+// search returns the place of the first record at or after key, which lies in p's range.
 func (p *heldPage) search(key []byte) int {
-	return sort.Search(len(p.starts), func(i int) bool { return bytes.Compare(key, p.record(i).key()) <= 0 })
+	prefix := p.prefixOf(key)
+	return sort.Search(len(p.prefixes), func(i int) bool {
+		return prefix < p.prefixes[i] || prefix == p.prefixes[i] && bytes.Compare(key, p.record(i).key()) <= 0
+	})
+}
+
+func (p *heldPage) prefixOf(key []byte) uint32 {
+	var prefix [4]byte
+	copy(prefix[:], key[min(p.skip, len(key)):])
+	return binary.BigEndian.Uint32(prefix[:])
+}
+
+// setBody gives p all of some ascending records, and no others.
+func (p *heldPage) setBody(records []byte, count int) {
+	p.body, p.extra, p.liveBytes = &body{records: records}, nil, len(records)
+	p.starts, p.prefixes = make([]uint32, 0, count), make([]uint32, 0, count)
+	for at := 0; at < len(records); at += record(records[at:]).size() {
+		p.starts, p.prefixes = append(p.starts, uint32(at)), append(p.prefixes, p.prefixOf(record(records[at:]).key()))
+	}
 }
 
 // fence returns the key at which cell i starts, or Hi after the last cell.
@@ -121,9 +144,9 @@ func (p *heldPage) cell(key []byte) (int, page.Cell) {
 	return i, cell
 }
 
-// heads returns p without its values, in the memory of room.
-func (p *heldPage) heads(room []page.Record) *page.Page {
-	room = room[:0]
+// heads returns p without its values.
+func (p *heldPage) heads() *page.Page {
+	room := make([]page.Record, 0, len(p.starts))
 	for i := range p.starts {
 		room = append(room, p.record(i).head())
 	}
@@ -132,7 +155,7 @@ func (p *heldPage) heads(room []page.Record) *page.Page {
 
 // ownBytes is the memory of p beside its body.
 func (p *heldPage) ownBytes() int64 {
-	const structBytes, startBytes = 256, 4
+	const structBytes, startBytes = 256, 8
 	return int64(structBytes + len(p.Lo) + len(p.Hi) + len(p.tree)*page.HashBytes + startBytes*cap(p.starts) + cap(p.extra))
 }
 
@@ -142,14 +165,13 @@ var errMalformed = errors.New("a page is malformed")
 type builder struct {
 	params scheme.Params
 	sent   []uint32 // the starts of the records that came
-	starts []uint32
-	extra  []byte
 	values []page.Message
-	heads  []page.Record
+	// kept has, for each record of the page, its place in the one before, or -1.
+	kept []int
 }
 
-// parse finds the records that came, checks their order, and hashes their values.
-func (b *builder) parse(p *wire.ProvenPage) error {
+// parse finds the records that came, checks their order, and hashes their values. Only edits may be deletions.
+func (b *builder) parse(p *wire.ProvenPage, edits bool) error {
 	if !p.Keys.Valid() {
 		return errMalformed
 	}
@@ -160,7 +182,9 @@ func (b *builder) parse(p *wire.ProvenPage) error {
 		if len(r) < recordHeadBytes || len(r) < r.size() || len(r.key()) > page.MaxKeyBytes || bytes.Compare(last, r.key()) >= 0 || !p.Keys.Has(r.key()) {
 			return errMalformed
 		}
-		if r.inline() {
+		if r.valueField() == deleted && !edits {
+			return errMalformed
+		} else if r.inline() {
 			b.values = append(b.values, page.Message{Data: r.value(), Sum: (*[sha256.Size]byte)(r)})
 		}
 		b.sent, last, at = append(b.sent, uint32(at)), r.key(), at+r.size()
@@ -172,66 +196,105 @@ func (b *builder) parse(p *wire.ProvenPage) error {
 // build returns the page that has the records which came, and for other keys those of base. That is
 // some touching pages, or none. The caller has yet to check the page's digest.
 func (b *builder) build(shard uint32, sent *wire.ProvenPage, base []*entry) (*heldPage, error) {
-	if err := b.parse(sent); err != nil {
+	base = overlapping(base, sent.Keys)
+	if err := b.parse(sent, len(base) > 0); err != nil {
 		return nil, err
 	}
-	if base = overlapping(base, sent.Keys); len(base) == 1 && len(b.sent) == 0 {
-		if old := base[0].heldPage; old.shard == shard && old.slot == sent.Slot && bytes.Equal(old.Lo, sent.Keys.Lo) && bytes.Equal(old.Hi, sent.Keys.Hi) {
-			return old, nil
-		}
+	p := &heldPage{shard: shard, slot: sent.Slot, KeyRange: sent.Keys, skip: page.Shared(sent.Keys.Lo, sent.Keys.Hi)}
+	var old *heldPage
+	switch b.kept = b.kept[:0]; {
+	case len(base) == 0:
+		p.setBody(sent.Records, len(b.sent))
+	case !bytes.Equal(base[0].Lo, p.Lo) || !bytes.Equal(base[0].Hi, p.Hi):
+		b.edit(p, gather(p, base), sent.Records)
+	case len(b.sent) == 0 && base[0].shard == shard && base[0].slot == p.slot:
+		return base[0].heldPage, nil
+	default:
+		old = base[0].heldPage
+		b.edit(p, old, sent.Records)
 	}
-	p := &heldPage{shard: shard, slot: sent.Slot, KeyRange: sent.Keys, body: &body{records: sent.Records}}
-	if len(base) > 0 {
-		p.body = base[0].body
-	}
-	b.merge(p, sent.Records, base)
-	whole := p.heads(b.heads)
-	b.heads, p.tree = whole.Records, whole.Tree()
-	p.digest = page.TreeDigest(b.params, shard, p.slot, whole.Cells(), p.tree.Subtree(0, whole.Cells()))
+	b.hash(p, old)
 	return p, nil
 }
 
-// merge gives p its records. It copies only those that its body lacks, until they would be a large part.
-func (b *builder) merge(p *heldPage, sent []byte, base []*entry) {
-	b.starts, b.extra = b.starts[:0], b.extra[:0]
-	bodyBytes, liveBytes := len(p.body.records), 0
-	add := func(r record, at uint32, inBody bool) {
-		switch {
-		case r.valueField() == deleted:
-		case inBody:
-			b.starts, liveBytes = append(b.starts, at), liveBytes+r.size()
-		default:
-			b.starts, b.extra = append(b.starts, uint32(bodyBytes+len(b.extra))), append(b.extra, r[:r.size()]...)
-		}
-	}
-	left := b.sent
-	for _, old := range base {
-		for i := old.search(p.Lo); i < len(old.starts) && page.Below(old.record(i).key(), p.Hi); i++ {
-			r, order := old.record(i), 1
-			for ; len(left) > 0 && order != 0; left = left[1:] {
-				if order = bytes.Compare(record(sent[left[0]:]).key(), r.key()); order > 0 {
-					break
-				}
-				add(sent[left[0]:], 0, false)
-			}
-			if order != 0 {
-				add(r, old.starts[i], old.body == p.body && int(old.starts[i]) < bodyBytes)
+// gather returns the records that some pages have of p's keys, as a page without a tree.
+func gather(p *heldPage, base []*entry) *heldPage {
+	var records []byte
+	count := 0
+	for _, e := range base {
+		for i := range e.starts {
+			if r := e.record(i); p.Has(r.key()) {
+				records, count = append(records, r[:r.size()]...), count+1
 			}
 		}
 	}
-	for _, at := range left {
-		add(sent[at:], at, len(base) == 0)
+	old := &heldPage{KeyRange: p.KeyRange, skip: p.skip}
+	old.setBody(slices.Clone(records), count)
+	return old
+}
+
+// edit gives p the records of old after some edits. It looks at none of the others, and copies none until much of their memory is waste.
+func (b *builder) edit(p, old *heldPage, edits []byte) {
+	most := len(old.starts) + len(b.sent)
+	p.body, p.liveBytes = old.body, old.liveBytes
+	p.extra = append(make([]byte, 0, len(old.extra)+len(edits)), old.extra...)
+	p.starts, p.prefixes = make([]uint32, 0, most), make([]uint32, 0, most)
+	next := 0
+	keepUpTo := func(end int) {
+		p.starts, p.prefixes = append(p.starts, old.starts[next:end]...), append(p.prefixes, old.prefixes[next:end]...)
+		for ; next < end; next++ {
+			b.kept = append(b.kept, next)
+		}
 	}
-	p.starts, p.extra = append(make([]uint32, 0, len(b.starts)), b.starts...), b.extra
-	if 4*len(b.extra) <= liveBytes && 4*liveBytes >= 3*bodyBytes {
-		p.extra = append([]byte(nil), b.extra...)
-		return
+	for _, at := range b.sent {
+		r := record(edits[at:])
+		if keepUpTo(old.search(r.key())); next < len(old.starts) && bytes.Equal(old.record(next).key(), r.key()) {
+			p.liveBytes, next = p.liveBytes-old.record(next).size(), next+1
+		}
+		if r.valueField() != deleted {
+			p.starts, p.prefixes = append(p.starts, uint32(len(p.body.records)+len(p.extra))), append(p.prefixes, p.prefixOf(r.key()))
+			p.extra, p.liveBytes, b.kept = append(p.extra, r[:r.size()]...), p.liveBytes+r.size(), append(b.kept, -1)
+		}
 	}
-	flat, at := p.appendRecords(make([]byte, 0, liveBytes+len(b.extra))), 0
-	for i := range p.starts {
-		p.starts[i], at = uint32(at), at+record(flat[at:]).size()
+	keepUpTo(len(old.starts))
+	if 4*len(p.extra) > p.liveBytes || 3*(len(p.body.records)+cap(p.extra)) > 4*p.liveBytes {
+		p.setBody(p.appendRecords(make([]byte, 0, p.liveBytes)), len(p.starts))
 	}
-	p.body, p.extra = &body{records: flat}, nil
+}
+
+// hash gives p its tree and its digest. A cell keeps its leaf in old, which may be nil, if it and its neighbours are as they were.
+func (b *builder) hash(p, old *heldPage) {
+	f := page.NewForest()
+	defer f.Release()
+	kept := func(i int) bool {
+		if old == nil || len(p.starts) == 0 || b.kept[i] < 0 {
+			return false
+		}
+		was := b.kept[i]
+		return (i == 0 && was == 0 || i > 0 && was > 0 && b.kept[i-1] == was-1) &&
+			(i+1 == len(b.kept) && was+1 == len(old.starts) || i+1 < len(b.kept) && b.kept[i+1] == was+1)
+	}
+	cells := max(1, len(p.starts))
+	for i := 0; i < cells; {
+		if !kept(i) {
+			c := page.Cell{Lo: p.fence(i), Hi: p.fence(i + 1)}
+			if len(p.starts) > 0 {
+				c.Record = p.record(i).head()
+			}
+			f.AddCell(&c)
+			i++
+			continue
+		}
+		room, first := f.Room(cells-i), i
+		for ; i < cells && kept(i); i++ {
+			room.SetLeaf(i-first, new(old.tree.Subtree(b.kept[i], b.kept[i]+1)))
+		}
+		f.AddLeaves(i - first)
+	}
+	f.EndPage(p.slot)
+	f.Hash()
+	p.tree = slices.Clone(f.Tree(0))
+	p.digest = page.TreeDigest(b.params, p.shard, p.slot, cells, p.tree.Subtree(0, cells))
 }
 
 func (p *heldPage) appendRecords(dst []byte) []byte {

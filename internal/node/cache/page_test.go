@@ -136,3 +136,26 @@ func TestAListTakesOnlyPagesThatOverlapNoOther(t *testing.T) {
 		}
 	}
 }
+
+// A full page is fetched whole, and then followed through one write.
+func BenchmarkBuild(b *testing.B) {
+	model := map[string][]byte{}
+	for n := range 128 {
+		model[fmt.Sprintf("%04d%028d", 2*n, n)] = make([]byte, 200)
+	}
+	_, whole := wholePage(model, 0, wire.KeyRange{})
+	_, edit := wholePage(map[string][]byte{"0101": make([]byte, 200)}, 0, wire.KeyRange{})
+	base, builder := pageList{mustBuild(b, whole, nil)}, &builder{params: testParams}
+	for name, c := range map[string]struct {
+		sent *wire.ProvenPage
+		base pageList
+	}{"whole": {whole, nil}, "edit": {edit, base}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := builder.build(0, c.sent, c.base); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -193,7 +193,7 @@ func (r *reader) Page(key []byte) (*page.Page, page.Tree, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return e.heads(make([]page.Record, 0, len(e.starts))), e.tree, nil
+	return e.heads(), e.tree, nil
 }
 
 func (r *reader) Records(key []byte) (*page.Page, error) {
