@@ -59,6 +59,7 @@ type Cache struct {
 	inbox     []*waiter
 	waiters   atomic.Int64
 
+	epoch     uint64   // the newest
 	states    []*state // oldest first
 	usedBytes int64
 	round     uint64
@@ -125,6 +126,7 @@ func (c *Cache) ShardOf(key []byte) *Shard {
 
 // Notice takes a sealed epoch.
 func (c *Cache) Notice(m *wire.Notice) {
+	c.epoch = m.Epoch
 	c.forgetTold(m)
 	if len(m.Cached) == 0 && len(c.shards()) == 0 {
 		return

@@ -171,7 +171,7 @@ func (c *Cache) take(r *reply) error {
 		c.install(s, added[s])
 	}
 	now := c.env.Now()
-	if len(states) > 0 {
+	if len(states) > 0 && a.lane != oldLane {
 		c.usual += (now - a.sentAt - c.usual) / usualReplies
 	}
 	for i, n := range a.needs {
@@ -201,7 +201,7 @@ func (c *Cache) take(r *reply) error {
 // for that. The members are then probably overrun, and all the caches would turn to them at once.
 func (c *Cache) tiresOf(a *ask, n *need) bool {
 	s, now := c.ShardOf(n.keys.Lo), c.env.Now()
-	if s == nil || now < n.since+c.stretched(emptyPatience) {
+	if s == nil || a.lane == oldLane || now < n.since+c.stretched(emptyPatience) {
 		return false
 	}
 	order, _ := s.sources(c.cfg.Self, n)

@@ -12,9 +12,6 @@ import (
 
 const (
 	never = time.Duration(math.MaxInt64)
-	// A source has maxAsks requests to answer at most, so a slow one gets no more. A member has only one for whole
-	// pages, which then go to whichever member is free.
-	maxAsks = 3
 	// A request has needs up to the weight of askWeight, where one for whole pages has that of wholeWeight. One for a range of
 	// pages that the asker has an older version of weighs followWeight, and any other 1.
 	askWeight, wholeWeight, followWeight = 128, 64, 64
@@ -34,9 +31,28 @@ const (
 	retryGap = 5 * time.Millisecond
 )
 
+// A lane is a kind of request. A source has only so many of each to answer, so a slow one gets no more.
+type lane uint8
+
+const (
+	usualLane lane = iota
+	// A member has one request for whole pages, and the next goes to whichever member is free.
+	wholeLane
+	// Old epochs cost a member many times as much, and get only what its cores have left.
+	oldLane
+	lanes
+)
+
+var laneAsks = [lanes]int{usualLane: 3, wholeLane: 1, oldLane: 1}
+
+// isOld reports whether a state is older than those that every cache keeps.
+func (c *Cache) isOld(name *wire.StateName) bool {
+	return name.Epoch != wire.NoEpoch && name.Epoch+keptEpochs < c.epoch
+}
+
 // A source is what the cache knows of a node that it asks.
 type source struct {
-	asks, whole  int // that it has yet to answer
+	asks         [lanes]int // that it has yet to answer
 	silent       bool
 	probedAt     time.Duration
 	liarUntil    time.Duration
@@ -51,7 +67,7 @@ type ask struct {
 	needs   []*need
 	bases   []pageList // for each need
 	weight  int
-	whole   bool
+	lane    lane
 	member  bool
 	sentAt  time.Duration
 	dueAt   time.Duration // never once it is overdue
@@ -59,7 +75,9 @@ type ask struct {
 
 // patience returns for how long a's source may answer nothing at all.
 func (c *Cache) patience(a *ask) time.Duration {
-	if a.member {
+	if a.lane == oldLane {
+		return needLife
+	} else if a.member {
 		return c.stretched(memberPatience)
 	}
 	return c.stretched(cachePatience)
@@ -107,7 +125,7 @@ func (c *Cache) pass() {
 	c.due = never
 	c.asks = slices.DeleteFunc(c.asks, func(a *ask) bool {
 		if a.dueAt != never && now >= min(a.dueAt, a.sentAt+askLife) {
-			c.source(a.to).silent, a.dueAt = true, never
+			c.source(a.to).silent, a.dueAt = c.source(a.to).silent || a.lane != oldLane, never
 			c.requeue(a, func(int) bool { return true })
 		}
 		if now >= a.sentAt+askLife {
@@ -126,10 +144,7 @@ func (c *Cache) pass() {
 }
 
 func (c *Cache) forget(a *ask) {
-	s := c.source(a.to)
-	if s.asks--; a.whole {
-		s.whole--
-	}
+	c.source(a.to).asks[a.lane]--
 }
 
 // requeue has the needs that still wait for a asked for again, and of another source if this one has failed them.
@@ -217,18 +232,23 @@ func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool
 		c.end(n, false)
 		return true
 	}
-	whole := members && n.whole
-	if !whole && n.kind != wire.WantsStrips {
+	in := usualLane
+	if c.isOld(&want.State) {
+		in = oldLane
+	} else if members && n.whole {
+		in = wholeLane
+	}
+	if in != wholeLane && n.kind != wire.WantsStrips {
 		peers = peers[:1] // Openings cost the primary least.
 	}
 	for _, p := range peers {
 		src := c.source(p)
-		i := slices.IndexFunc(*drafts, func(a *ask) bool { return a.to == p && a.whole == whole && a.weight+weight <= askWeight })
+		i := slices.IndexFunc(*drafts, func(a *ask) bool { return a.to == p && a.lane == in && a.weight+weight <= askWeight })
 		if i < 0 {
-			if src.asks >= maxAsks || whole && src.whole > 0 {
+			if src.asks[in] >= laneAsks[in] {
 				continue
 			}
-			i, *drafts = len(*drafts), append(*drafts, c.newAsk(p, members, whole, now))
+			i, *drafts = len(*drafts), append(*drafts, c.newAsk(p, members, in, now))
 		}
 		a := (*drafts)[i]
 		a.message.Wants, a.needs, a.bases = append(a.message.Wants, want), append(a.needs, n), append(a.bases, pages)
@@ -238,17 +258,14 @@ func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool
 	return false
 }
 
-func (c *Cache) newAsk(to wire.Peer, member, whole bool, now time.Duration) *ask {
+func (c *Cache) newAsk(to wire.Peer, member bool, in lane, now time.Duration) *ask {
 	if c.lastID == 0 {
 		c.lastID = c.env.Rand().Uint64() >> 32 // A reply to an earlier boot must not pass for a lie.
 	}
 	c.lastID++
-	a := &ask{to: to, message: wire.WantPages{ID: c.lastID}, whole: whole, member: member, sentAt: now}
+	a := &ask{to: to, message: wire.WantPages{ID: c.lastID}, lane: in, member: member, sentAt: now}
 	a.dueAt = now + c.patience(a)
-	src := c.source(to)
-	if src.asks++; whole {
-		src.whole++
-	}
+	c.source(to).asks[in]++
 	return a
 }
 

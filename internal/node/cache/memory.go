@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file bounds the cache's memory.
@@ -16,7 +18,7 @@ const (
 	// A page is followed into new states for followedEpochs after it was last asked for.
 	followedEpochs = 8
 	// maxStates is more than a window has, and bounds those that other nodes can make the cache add.
-	maxStates  = 512
+	maxStates  = 1024
 	entryBytes = 512
 )
 
@@ -95,9 +97,12 @@ func (c *Cache) trimTo(limitBytes int64, valueEpochs uint64) {
 		}
 		return 1 + c.age.Load() - min(c.age.Load(), s.read.Load())
 	}
-	ranks := map[*state]uint64{}
+	// While an old epoch is being read, the states after it stay too. Their readers would each cost a member an opening.
+	ranks, oldest := map[*state]uint64{}, uint64(wire.NoEpoch)
 	for _, s := range c.states {
-		ranks[s] = rank(s)
+		if ranks[s] = rank(s); ranks[s] <= keptEpochs && c.isOld(&s.name) {
+			oldest = min(oldest, s.name.Epoch)
+		}
 	}
 	c.round++
 	c.usedBytes = c.values.sweep(c.ago(valueEpochs))
@@ -106,8 +111,10 @@ func (c *Cache) trimTo(limitBytes int64, valueEpochs uint64) {
 	slices.Reverse(order)
 	slices.SortStableFunc(order, func(a, b *state) int { return cmp.Compare(ranks[a], ranks[b]) })
 	for _, s := range order {
-		if ranks[s] > 0 && (!fits || ranks[s] > keptEpochs) {
+		if ranks[s] > 0 && !fits {
 			break
+		} else if ranks[s] > keptEpochs && (s.name.Epoch < oldest || s.name.Epoch == wire.NoEpoch) {
+			continue
 		}
 		// An eighth is left for the pages that come before the next look.
 		sizeBytes := weigh(s, c.round)

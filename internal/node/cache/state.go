@@ -101,6 +101,7 @@ type state struct {
 	read  atomic.Uint64 // the cache's age when it was last asked for
 
 	name wire.StateName
+	trusted bool // the name rests on the sealers
 	// The needs for it that are open.
 	ranges []*need
 	keys   map[keyNeed]*need
@@ -125,19 +126,19 @@ func touch(read *atomic.Uint64, age uint64) {
 func (c *Cache) find(name *wire.StateName) *state { return (*c.byKey.Load())[keyOf(name)] }
 
 // stateOf returns the named state, which it adds if need be. Only a name that rests on the
-// sealers is trusted, and replaces the one that the state had. Another gets nil if there are too many.
+// sealers is trusted, and the state keeps the newest such. Another gets nil if there are too many.
 func (c *Cache) stateOf(name wire.StateName, trusted bool) *state {
 	s := c.find(&name)
 	if s == nil && !trusted && len(c.states) >= maxStates {
 		return nil
 	} else if s == nil {
-		s = &state{name: name, keys: map[keyNeed]*need{}}
+		s = &state{name: name, trusted: trusted, keys: map[keyNeed]*need{}}
 		s.pages.Store(new(pageList))
 		byKey := maps.Clone(*c.byKey.Load())
 		byKey[keyOf(&name)], c.states = s, append(c.states, s)
 		c.byKey.Store(&byKey)
-	} else if trusted {
-		s.name = name
+	} else if trusted && (!s.trusted || name.Epoch > s.name.Epoch) {
+		s.name, s.trusted = name, true
 	}
 	touch(&s.read, c.age.Load())
 	return s

@@ -157,7 +157,8 @@ func (c *Cache) answer(h *heldWant) {
 		// What the cache is not fetching any more will not come.
 		reply.Supplies[i].Refused = n == nil || n.ended
 	}
-	c.env.Go(machine.Vital, func() { s.supplyAll(h.m.Wants, reply.Supplies) }, func() {
+	recent := len(h.m.Wants) == 0 || slices.ContainsFunc(h.m.Wants, func(w wire.PageWant) bool { return !c.isOld(&w.State) })
+	c.env.Go(machine.UpkeepUnless(recent), func() { s.supplyAll(h.m.Wants, reply.Supplies) }, func() {
 		c.supplying--
 		c.env.Send(h.from, reply)
 	})

@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -216,20 +217,45 @@ func (s *Service) cachedDiff(dst []byte, since, epoch uint64, spans []proof.Span
 	return dst, s.endCachedRead(anyWait, newer, first, err)
 }
 
-// SealedReplica returns the replica that held key at an epoch, for the shard's caches. It may wait for the disk and a sealer.
-func (s *Service) SealedReplica(epoch uint64, key []byte) (cache.Replica, error) {
+var errNoReplica = errors.New("this node does not serve that cut")
+
+// SealedReplica returns the replica that held key at an epoch, for the shard's caches. It may wait for the disk. It
+// asks no sealer, so a cache refers the readers of the epochs that memory lacks.
+func (s *Service) SealedReplica(epoch uint64, key []byte) (_ cache.Replica, err error) {
 	v := s.view.Load()
 	if v.empty() || epoch > v.epoch || epoch == v.epoch && v.holding(key) != nil && s.late(v, key) {
 		return cache.Replica{}, cache.ErrLater
 	}
-	src, err := s.source(epoch, key)
-	if err != nil {
-		return cache.Replica{}, err
+	state, i := v.spanOf(epoch, key)
+	if i < 0 {
+		return cache.Replica{}, errNoReplica
 	}
-	failed := func(err error) {
-		if errors.Is(err, store.ErrDamaged) || errors.Is(err, commitment.ErrMismatch) {
-			_ = s.failed(src, key, err) // Only the report of the damage matters.
+	name := cutName{epoch, state.layout[i].shard}
+	c, known := s.oldCuts.get(name)
+	prover := s.cfg.Replica(name.shard)
+	switch {
+	case prover == nil:
+		return cache.Replica{}, errNoReplica
+	case state.cuts != nil:
+		c, known = &state.cuts[i], true // Its top opening may be unchecked, and is not used.
+	case !known || !c.covers(key):
+		if c, err = s.unpackChecked(v, state, i); err != nil {
+			return cache.Replica{}, err
 		}
 	}
-	return cache.Replica{Version: src.state, State: commitment.State{Prover: src.prover, Seq: src.seq, Data: src.data}, Failed: failed}, nil
+	if c.version.Load() == nil {
+		c.attach(s.cfg.Store.Expected(c.shard, c.seq))
+	}
+	version, err := s.versionOf(c)
+	if err != nil {
+		return cache.Replica{}, err
+	} else if !known {
+		s.oldCuts.put(name, c, cutBytes+slotBytes*int64(version.SlotsUsed()))
+	}
+	failed := func(err error) {
+		if newest := s.view.Load().newestCut(c.shard); newest != nil && newest.seq == c.seq && (errors.Is(err, store.ErrDamaged) || errors.Is(err, commitment.ErrMismatch)) {
+			s.cfg.Damaged(c.shard, fmt.Errorf("supplying epoch %d: %w", epoch, err))
+		}
+	}
+	return cache.Replica{Version: version, State: commitment.State{Prover: prover, Seq: c.seq, Data: c.data}, Failed: failed}, nil
 }

@@ -60,13 +60,13 @@ func (r *round) capacity(h *host) float64 {
 // last plan, whose survey it uses.
 func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs []ledger.FirstCaches) {
 	r := p.latest
-	if r == nil || state.Epoch > r.state.Epoch+1 || len(state.Nodes) > len(r.hosts) {
+	if r == nil || state.BeatsSince(r.state.Epoch) > 1 || len(state.Nodes) > len(r.hosts) {
 		return nil
 	}
 	heat := heard.Heat()
 	for _, s := range r.shards {
 		now := state.Shard(s.Shard.Shard)
-		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.cachesDue > state.Epoch || len(reliefs) == maxCached {
+		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached {
 			continue
 		}
 		s.Shard, s.heat, s.strain, s.cachesDue = now, heat[now.Shard], 1, state.Epoch+1
@@ -76,6 +76,11 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 		}
 	}
 	return reliefs
+}
+
+// awaitsCaches reports whether some have been proposed that a state may yet lack.
+func (s *shard) awaitsCaches(state *ledger.State) bool {
+	return s.cachesDue > 0 && state.BeatsSince(s.cachesDue-1) == 0
 }
 
 // A shortfall is how many more reads a second a shard should have room for.
@@ -93,7 +98,7 @@ func (r *round) planCaches() {
 	var short []shortfall
 	for _, s := range r.shards {
 		if len(s.Caches) == 0 {
-			if s.cachesDue > r.state.Epoch {
+			if s.awaitsCaches(r.state) {
 				continue
 			}
 			if s.strain = 1; s.heat.Reads == 0 && s.demand() <= float64(r.policy.MirrorReads) {
@@ -178,7 +183,7 @@ func (r *round) trimCaches(s *shard) (capacity float64) {
 		all += r.capacity(r.host(p))
 	}
 	capacity = r.membersCapacity(s)
-	s.needs[r.state.Epoch%steadyEpochs] = need
+	s.needs[r.beat%steadyEpochs] = need
 	// After a full stop the reads that are counted say little.
 	restarted := len(s.Caches) > 0 && r.justRestarted(s)
 	surplus := len(s.Caches) > 0 && !restarted && need <= max(capacity, keptShare*all)

@@ -49,7 +49,7 @@ type trend struct {
 	hotEpochs             uint64  // in a row with writes that a split would divide
 	calmEpochs            uint64  // in a row with more caches than it needs
 	servedEpochs          uint64  // in a row in which it was much read, and got no new cache
-	cachesDue             uint64  // the epoch by which the caches last proposed for it have been granted
+	cachesDue             uint64  // the epoch after that in which caches were last proposed for it
 	surgeLeft             int     // of surgePlans
 	strain                float64 // how many times slower than the policy says its holders were found to be
 

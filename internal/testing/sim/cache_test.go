@@ -403,3 +403,50 @@ func TestCachesDoNotFloodMembersThatRefuseThem(t *testing.T) {
 	h.Run(h.interval / 5)
 	h.readEverywhere()
 }
+
+func TestACacheKeepsTheWindowWhileOldEpochsAreRead(t *testing.T) {
+	const back = 20
+	h := newHotCluster(t, 1)
+	p, asked := h.nodes[3], 0
+	h.startWriting(h.interval / 8)
+	for i := range 3 * back {
+		h.seals(1)
+		h.Run(h.interval / 10)
+		h.readEverywhere()
+		if epoch := p.node().Reads().Newest().Epoch; epoch > back {
+			h.proveAll(p, epoch-back, 0, keyCount)
+		}
+		if i == 2*back {
+			h.onSend = func(_, _ wire.Peer, m wire.Message) {
+				if want, ok := m.(*wire.WantPages); ok && slices.ContainsFunc(want.Wants, func(w wire.PageWant) bool { return w.State.Epoch < h.epoch()-2 }) {
+					asked++
+				}
+			}
+		}
+	}
+	if asked > 0 {
+		t.Errorf("it went on asking the members for old epochs, %d times", asked)
+	}
+}
+
+func TestAShardGetsCachesAtOnceInEitherHalfOfABeat(t *testing.T) {
+	for seals := range uint64(2) {
+		t.Run(fmt.Sprint(seals), func(t *testing.T) {
+			l := oneShard
+			l.nodes, l.planner, l.scaling, l.interval = 5, newPlanner, wire.Scaling{MaxShards: 1}, 2*time.Second
+			c := scenario(t, l)
+			c.startWriting(c.interval / 8)
+			c.Run(6 * c.interval)
+			epoch := c.epoch() + 1 + seals
+			c.await("the epoch", func() bool { return c.epoch() == epoch })
+			c.Run(c.interval / 20)
+			report := &wire.Report{Boot: c.shard().PrimaryBoot, Epoch: epoch}
+			feignOverrun(report, 0)
+			c.Send(c.shard().Primary, c.sealers[0].ID, report)
+			c.Run(c.interval / 20)
+			if err := c.ask(c.nodes[4], c.keyAt(epoch, keyName(0))); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
