@@ -218,6 +218,28 @@ func BenchmarkColdStart(b *testing.B) {
 	watch.report(b, "shard")
 }
 
+// BenchmarkSuccessor prepares and checks the first batch of a full shard that a backup has taken over.
+func BenchmarkSuccessor(b *testing.B) {
+	n := newNode(b, load{shards: 1, used: 4096, dirty: 25})
+	j, data := n.jobs[0], n.prepare(b)[0].Data
+	c, _ := j.Prover.Copy(j.Seq)
+	n.write()
+	for _, inherits := range []bool{false, true} {
+		b.Run(fmt.Sprint("inherits=", inherits), func(b *testing.B) {
+			for b.Loop() {
+				p := commitment.NewProver(n.slice, n.budget)
+				if n.jobs[0].Prover = p; inherits {
+					p.Receive(&c)
+					commitment.Inherit([]commitment.Legacy{{State: commitment.State{Prover: p, Seq: j.Seq, Data: data}, Values: j.Values}})
+				}
+				if err := commitment.Check([]commitment.State{{Prover: p, Seq: j.Seq + 1, Data: n.prepare(b)[0].Data}}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
 // BenchmarkOpen reads shards at the newest epoch, alone and eight together; at an old
 // one that the primary kept, and one that nobody kept; and on a backup that is sent
 // copies, and one that derives its terms. It also times sending and adopting a copy.

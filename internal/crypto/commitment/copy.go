@@ -18,6 +18,8 @@ type Copy struct {
 	Base   Point
 	Places []uint32 // of Points among the terms
 	Points []Point
+	// Report has the state's Report.Terms, for a replica that takes the shard over. It may be empty.
+	Report []Point
 }
 
 const (
@@ -51,6 +53,9 @@ func (p *Prover) Copy(seq uint64) (Copy, bool) {
 	if j, found := search(all, p.sealed.Load()); found && j < i && p.seals.Load()%wholeEvery != 0 && len(all[j].version.upper) == len(v.upper) {
 		c.Base, base = all[j].version.data(), all[j].version.upper
 	}
+	if v.live != nil {
+		c.Report = v.live.report
+	}
 	c.Places = changedPlaces(base, v.upper)
 	c.Points = make([]Point, len(c.Places))
 	for i, place := range c.Places {
@@ -78,6 +83,9 @@ func (p *Prover) Receive(c *Copy) {
 	}
 	v := checker.newVersion(c.Seq, int(c.Span))
 	v.copied, v.shares = true, new(shareCache)
+	if len(c.Report) == 1+len(checker.top) {
+		v.sentReport = slices.Clone(c.Report)
+	}
 	if p.slice.demand.hasEnded(v.span) {
 		p.kept.Store(nil) // Few of their slots still have the same values.
 	}
@@ -133,7 +141,7 @@ func (p *Prover) editCopies(edit func(*copies)) {
 	bytes := p.keptBytes()
 	for _, list := range [...][]*version{held.sealed, held.waiting} {
 		for _, v := range list {
-			bytes += int64(versionBytes + len(v.upper)*pointBytes + v.sharesBytes())
+			bytes += int64(versionBytes + (len(v.upper)+len(v.sentReport))*pointBytes + v.sharesBytes())
 		}
 	}
 	p.budget.usedBytes.Add(bytes - held.chargedBytes)

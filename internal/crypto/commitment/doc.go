@@ -4,7 +4,7 @@
 // A replica holds a shard's slot values in a [Vector] and its part of the
 // opening key in a [Slice]. A backup follows the shard's data with [MoveData].
 // A primary also keeps opening terms in a [Prover], which [Prepare] moves.
-// It sends a [Copy] of some to its backups, so that [OpenAll] is cheap there too.
+// It sends a [Copy] of some to its backups, so that [OpenAll] is cheap there too, and a successor can [Inherit] them.
 // No terms are served before they pass [Check].
 // The sealers check what primaries report with a [Checker], and add it up in a
 // [Top]. [Join] makes a slot's opening from the two halves.

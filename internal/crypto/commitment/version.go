@@ -25,6 +25,8 @@ type version struct {
 	made   atomic.Pointer[madeLeaves]
 	shares *shareCache // nil unless it is live or a recent copy
 
+	sentReport []Point // the Report.Terms that came with a copy, unchecked
+
 	copied  bool        // another replica computed it
 	checked atomic.Bool // readers may use it (R15)
 }

@@ -28,6 +28,7 @@ type TermsCopy struct {
 	Base   bn254.G1Affine
 	Places []uint32
 	Points []bn254.G1Affine
+	Report []bn254.G1Affine
 }
 
 // Walk implements codec.Walker.
@@ -38,4 +39,5 @@ func (t *ShardTerms) Walk(c *codec.C) {
 	c.Point(&t.Copy.Base)
 	codec.Each(c, &t.Copy.Places, codec.Uint[uint32])
 	codec.Each(c, &t.Copy.Points, (*codec.C).Point)
+	codec.Each(c, &t.Copy.Report, (*codec.C).Point)
 }

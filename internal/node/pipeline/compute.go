@@ -253,6 +253,10 @@ func (c *Computer) planCurveWork(work *curveWork, t *Task) error {
 	t.prover.DropAfter(t.fromSeq)
 	if !t.prepare {
 		t.prover.Follow()
+	} else if !t.prover.Ready(!t.attests) {
+		work.legacies = append(work.legacies, commitment.Legacy{
+			State: commitment.State{Prover: t.prover, Seq: t.fromSeq, Data: t.from.Data}, Values: t.from.Version.Values(),
+		})
 	}
 	before, known := &t.from, true
 	for i := range t.results {

@@ -11,6 +11,7 @@ type curveWork struct {
 	budget    *commitment.Budget
 	moves     []commitment.Move
 	moved     []movedData
+	legacies  []commitment.Legacy
 	jobs      []commitment.Job
 	prepared  []*replica.Computed
 	temporary []*commitment.Prover
@@ -53,6 +54,7 @@ func (w *curveWork) run() error {
 			m.result.Data.Add(&sums[i], &m.before.Data)
 		}
 	}
+	commitment.Inherit(w.legacies)
 	reports, err := commitment.Prepare(w.jobs)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ func (u *Supply) Warm() {
 	}
 	var shards []*shards.Shard
 	var jobs []commitment.Job
+	var legacies []commitment.Legacy
 	writes := 0
 	for _, s := range u.shards.All() {
 		if !s.Listed() || !s.Ready() || !u.Keeps(s) || s.Head().Seq != s.Base().Seq {
@@ -32,6 +33,7 @@ func (u *Supply) Warm() {
 		if v := s.Base().Version; v.SlotsUsed() > 1 && s.Prover.WorthWarming(forReads) {
 			shards = append(shards, s)
 			jobs = append(jobs, commitment.Job{Prover: s.Prover, Seq: v.Seq(), Values: v.Values(), ForReads: forReads})
+			legacies = append(legacies, commitment.Legacy{State: commitment.State{Prover: s.Prover, Seq: v.Seq(), Data: s.Base().Data}, Values: v.Values()})
 			if writes += pipeline.ColdWrites(v); writes >= cores.JobWrites {
 				break
 			}
@@ -42,6 +44,7 @@ func (u *Supply) Warm() {
 	}
 	u.warming = true
 	u.env.Go(machine.Upkeep, func() {
+		commitment.Inherit(legacies)
 		_, _ = commitment.Prepare(jobs) // The shard's next batch or read meets the error again.
 	}, func() {
 		for i, s := range shards {
