@@ -28,7 +28,50 @@ That costs nothing while the date is the next epoch. On a shard that needs k epo
 - **Appeals.** A write in a plain batch is as good as sealed, but a censor could let a dated batch miss for ever. So time counts against the primary until the seal. It is not called a censor for that, since a slow one looks the same.
 - **A wrong guess:** that a batch which waits for a later date could count as waiting for a seal. A primary refuses writes once a batch has used half its life, so far dates had plain writes refused as `overloaded`. The simulation showed that at once.
 
+## Choosing the date
+
+With [a seal each second](seal-schedule.md), a batch may be closed at any time in a gap, and a notice may come after the round has begun.
+
+| The date | What happened |
+|---|---|
+| The next epoch, and later ones after two misses | At 42,000 a second, 6.5% were late, and one epoch rolled back 48 of 64 shards. Many batches had been closed 20 ms before a notice, for an epoch that was already sealed. |
+| The first seal after 1.5 times what the shard's last batches took | 0.2% late at that rate, and 0.4% at 48,000, in one run. An import's first epochs still rolled back 14% of its writes. |
+| The same, or the node's unfinished work if that is longer | Those fell to 4%. But an idle node assumes 200 µs for a write, so after a split it chose dates 8 s away. An import into one shard went from 15 to between 20 and 34 s. |
+| **The same, but one slow batch or that guess adds a gap at most** | Under 1% rolled back in that import of random keys, and 14 to 18 s into one shard. |
+
+A date that is too near wastes a batch. One that is too far stops the shard, since dates cannot fall. So the second mistake needs the tighter bound.
+
+## Figures
+
+Three nodes and three sealers shared two cores of a busy machine, with 64 shards (`scripts/kinds.sh`, 10 s at each rate). A peak is the highest rate of a ramp with at most 1% of the acknowledgements late. Reads were not judged. No answer was wrong.
+
+| Turn | Kept, before | Kept | Plain | Share |
+|---|--:|--:|--:|--:|
+| 1 | At least 4,800 | 40,000 | 56,000 | 0.71 |
+| 2 | 3,600 | 32,000 | 64,000 | 0.50 |
+
+The steps were 8,000 apart, and the machine's load varied between 27 and 72. Near the peaks the nodes spent 41 to 52 µs on a kept write, 29 to 33 on a plain one, and 160 to 200 on a kept one before.
+With the earlier schedule of seals, dated batches alone reached 22,000 against at least 60,000. There, a second write to a key within 2 s was late by its wait alone.
+
+**The floor** is a plain write plus one more record. The curve's work is the same, since a version is nearly always on its key's page. In profiles at 20,000 a second the whole difference was editing and hashing that record, pages that outgrow their blocks twice as often, and its row.
+With 1.6 million plain records in larger pages, or half as many kept ones, the costs were 56 and 39 µs.
+
+| Single runs, in seconds (`research/dated`) | Plain | Kept |
+|---|--:|--:|
+| `import`, 500,000 random keys | 6.8 | 8.1 |
+| The same, sorted | 5.9 | 6.8 |
+| The same, into one shard that then splits | 7.8 to 8.0 | 13.8 to 17.9 |
+| `import`, 20,000 values of 8 KB | 3.9 | 4.8 |
+| TypeScript, 100,000 writes, where the client is the limit | 11.3 | 9.4 |
+| p99 of a light plain publisher, in a shard with 2,000 other writes a second | 1.6 | 1.6 |
+| The same with 20,000 | 1.3 | 2.1 |
+
+With updates by Zipf's law at 20,000 a second, both kinds sealed 17,700 a second. The rest went to the hottest keys. Plain ones are superseded in an epoch, but kept ones are refused after their patience, since a key has one version in an epoch.
+
+Without a quorum, kept writes are now signed for no longer than plain ones, and so are refused as soon. `TestKeptWritesWithoutAQuorumAreRefusedAsSoonAsPlainOnes` fails on the earlier design.
+
 ## In the simulation
 
 The model derives the versions from the difference between two epochs, as before. Half of its seeds with history now lose the attestations for a third of all dates, while one node lies about the others, and a third run with aids.
 500 seeds passed. Directed tests have forged chains, slow shards, a censor, and a shard that meets no date.
+Two runs of `chaos --keep-history`, with 13 faults and over 200 splits each, checked 52,000 versions and found no violation.

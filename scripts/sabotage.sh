@@ -1031,6 +1031,9 @@ guard "one date for a cut" internal/testing/sim TestH7NoBackupAttests \
 guard "later dates for a slow shard" internal/testing/sim TestH7AShardThatIsTooSlow \
 	internal/node/replica/dating.go 'case d.missed || d.slack > 0:' 'case false:'
 
+guard "the forecast of a date" internal/testing/sim TestH7LateNotices \
+	internal/node/schedule/dates.go 'epoch++' ''
+
 guard "kept writes' giving way to a transaction" internal/testing/sim TestT10WritesToAKeptKey \
 	internal/node/replica/dating.go 'claims.bar(q.write)' 'claims.bar(q.write) && false'
 

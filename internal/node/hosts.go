@@ -25,6 +25,8 @@ func (h replicaHost) BeatOf(epoch uint64) uint64 { return h.n.session.BeatOf(epo
 
 func (h replicaHost) JudgedLag() uint64 { return h.n.session.JudgedLag() }
 
+func (h replicaHost) Date(took [2]time.Duration) uint64 { return h.n.schedule.Date(took) }
+
 func (h replicaHost) WantsIDs(r *replica.Replica) { h.n.ids.Recall(h.n.shards.Get(r.Shard())) }
 
 func (h replicaHost) Log(r *replica.Replica, s *replica.Batch) {

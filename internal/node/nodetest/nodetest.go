@@ -146,6 +146,7 @@ func (replicaHost) OldestID(uint64) uint64                         { return 0 }
 func (replicaHost) Standing(*wire.Signer, uint64) replica.Standing { return replica.InForce }
 func (h replicaHost) Histories() wire.Histories                    { return h.n.Session.Histories() }
 func (h replicaHost) JudgedLag() uint64                            { return h.n.Session.JudgedLag() }
+func (h replicaHost) Date([2]time.Duration) uint64                 { return h.n.Session.Epoch() + 1 }
 func (h replicaHost) BeatOf(epoch uint64) uint64                   { return h.n.Session.BeatOf(epoch) }
 
 func (h replicaHost) Decide(t replica.Ticket, result wire.Result) {

@@ -113,6 +113,14 @@ func (r *Rounds[S]) Noticed() bool { return !r.awaited }
 // Phase returns the phase as of the last call of Take.
 func (r *Rounds[S]) Phase() Phase { return r.phase }
 
+// Backlog returns how long the node needs for the writes that have been closed, or are about to be, and are not finished.
+func (r *Rounds[S]) Backlog() time.Duration {
+	return r.speed.timeFor(max(0, r.speed.unfinishedBytes-r.openBytes))
+}
+
+// Passed reports whether the round of this gap has begun already, as it does if the notice is late.
+func (r *Rounds[S]) Passed() bool { return r.again || r.phase != Opening }
+
 // offset returns how long after a beat or offbeat the round begins. The less time it takes, the more it has to choose from.
 func (r *Rounds[S]) offset() time.Duration {
 	if r.parts {

@@ -33,13 +33,12 @@ type Batch struct {
 	vetted          bool      // it has passed R17, or this node closed it
 	from            wire.Peer // who sent it; zero if it came from this node
 	attested        bool
-	// readyIn is the newest epoch that the replica had heard of when it could first attest the batch, or zero.
-	readyIn     uint64
-	linkedEpoch uint64
-	linkedAt    time.Duration
-	waiters     []waiter
-	awaited     writeIndex // while it has waiters
-	partWaiters []partWaiter
+	timed           bool // its primary has noted how long it took
+	linkedEpoch     uint64
+	linkedAt        time.Duration
+	waiters         []waiter
+	awaited         writeIndex // while it has waiters
+	partWaiters     []partWaiter
 	// failed is what the WAL has of its Outcomes, and outcomesLogged says that this boot has seen to that.
 	failed         []uint32
 	outcomesLogged bool

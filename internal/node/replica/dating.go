@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/shardroot/shardroot/internal/format/wire"
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
 
 // This file chooses whether a primary's next batch has plain writes or kept ones, and for those the date (H1).
 //
@@ -9,20 +13,24 @@ import "github.com/shardroot/shardroot/internal/format/wire"
 const (
 	// partRounds is for how many rounds in a row kept writes give way to parts that cannot share their date.
 	partRounds = 2
-	// maxCaution bounds how many dates a shard must meet with time to spare before it tries an earlier one.
+	// maxCaution bounds how many dates a shard must meet before it tries an earlier one.
 	maxCaution = 31
 )
 
 // dating is what a primary remembers for that choice.
 type dating struct {
-	// slack is how many epochs a date leaves beyond the next.
+	// took is how long the last two dated batches needed here, the newer of which was ready in the epoch tookIn.
+	took   [2]time.Duration
+	tookIn uint64
+	// slack is how many epochs a date leaves beyond that time, for what the primary cannot see, such as slow backups.
 	slack uint64
 	// The last date to be settled was settled, and missed says that nothing of it was sealed.
 	settled uint64
 	missed  bool
-	// The slack shrinks after more than caution dates that were met early. Until that has proven enough, former is what it was.
-	early, caution int
-	former         uint64
+	// The slack shrinks after more than caution dates that were met. Until that has proven enough, former is what it was
+	// before the epoch triedIn.
+	met, caution    int
+	former, triedIn uint64
 
 	// plainAhead is how many more plain writes go before the kept ones, which are next once keptNext is set.
 	plainAhead int
@@ -48,6 +56,22 @@ func (r *Replica) PlainGoesFirst() bool {
 // PutOffKept has the kept writes wait for the next epoch, so that a split or a merge can end this one.
 func (r *Replica) PutOffKept() { r.kept.putOffAll() }
 
+// likelyDate returns the first that a batch would probably meet, if it were closed now.
+func (r *Replica) likelyDate() uint64 {
+	d, lag := &r.dating, r.host.JudgedLag()
+	if r.epoch > d.tookIn+lag {
+		d.took = [2]time.Duration{}
+	}
+	return min(r.host.Date(d.took)+d.slack, r.epoch+lag)
+}
+
+// timeDated notes how long a dated batch has taken on its primary, once it is ready or has missed.
+func (r *Replica) timeDated(b *Batch) {
+	if d := &r.dating; !b.timed && b.Body.Date() != 0 && r.Leads() {
+		b.timed, d.took, d.tookIn = true, [2]time.Duration{r.host.Now() - b.linkedAt, d.took[0]}, r.epoch
+	}
+}
+
 // nextDate returns the date of the next batch or zero, and whether it can have the parts that are due.
 // It puts off the writes that no batch of this epoch can have.
 func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
@@ -58,7 +82,7 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 	if pending != 0 {
 		r.plain.putOffAll()
 	}
-	date = max(pending, next+d.slack, r.keys.date)
+	date = max(pending, r.likelyDate(), r.keys.date)
 	if partsDue && date > next && d.gaveWay < partRounds {
 		d.restsUntil = next // Offers are only for the next epoch (T4).
 	}
@@ -113,34 +137,34 @@ func (r *Replica) madeDate(b *Batch) {
 	if date <= d.settled || !r.Leads() {
 		return
 	}
-	if d.former > 0 && date-b.Body.Judged-1 <= d.slack {
+	if d.former > 0 && b.Body.Judged >= d.triedIn {
 		d.former, d.caution = 0, d.caution/2
 	}
 	d.settled, d.missed = date, false
-	// It sees only its own work. If the backups need the time, it learns that by trying, and then takes smaller steps.
-	needed := max(b.readyIn, b.Body.Judged) - b.Body.Judged
-	if d.early++; needed >= d.slack || d.former > 0 {
-		d.early = 0
-	} else if d.early > d.caution {
-		if d.caution > 0 {
-			needed = d.slack - 1
+	if d.met++; d.slack == 0 || d.former > 0 {
+		d.met = 0
+	} else if d.met > d.caution {
+		// It first tries without any, and then takes smaller steps.
+		if d.slack, d.former, d.met, d.triedIn = d.slack-1, d.slack, 0, r.epoch; d.caution == 0 {
+			d.slack = 0
 		}
-		d.slack, d.former, d.early = needed, d.slack, 0
 	}
 }
 
 // missedDate is given the first batch that has missed. One miss may be chance, and a later date would cost
 // its writes as much as another. The last batches of a date whose first were sealed were only closed late.
 func (r *Replica) missedDate(b *Batch) {
-	d := &r.dating
+	d, lateHere := &r.dating, !b.timed
+	r.timeDated(b)
 	r.keys = keyTurns{}
 	switch {
 	case b.Body.Date() == d.settled && !d.missed:
 		return
+	case lateHere: // The next date allows for that.
 	case d.former > 0:
 		d.slack, d.former, d.caution = d.former, 0, min(2*d.caution+1, maxCaution)
 	case d.missed || d.slack > 0:
-		d.slack = min(d.slack+1+d.slack/2, r.host.JudgedLag()-1)
+		d.slack = min(d.slack+1+d.slack/2, r.host.JudgedLag())
 	}
-	d.settled, d.missed, d.early = b.Body.Date(), true, 0
+	d.settled, d.missed, d.met = b.Body.Date(), true, 0
 }

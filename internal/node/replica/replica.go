@@ -6,7 +6,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +35,8 @@ type Host interface {
 	BeatOf(epoch uint64) uint64
 	// JudgedLag returns by how many epochs a batch's judged epoch may now be older than the newest (R17).
 	JudgedLag() uint64
+	// Date returns the first epoch that is likely to have a batch which is closed now, given how long the last two took.
+	Date(took [2]time.Duration) uint64
 	// Standing returns what the writes of a signer are worth, in such a batch.
 	Standing(s *wire.Signer, judged uint64) Standing
 	// Histories returns the closed and kept prefixes, as of the newest epoch.
@@ -220,6 +221,11 @@ func (r *Replica) Uncomputed() (from *Batch, batches []*Batch) {
 // Attest appends an attestation for each unsealed batch that is durable and
 // computed here (R1, R20), vetted (R17), and not yet attested since the last word from the sealers.
 func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
+	for _, b := range r.chain {
+		if b.Durable && b.computed() {
+			r.timeDated(b)
+		}
+	}
 	if len(r.chain) == 0 || !r.Holds() || !r.Member() {
 		return to
 	}
@@ -232,7 +238,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		if r.rolledBack(b) {
 			continue
 		}
-		if b.readyIn = cmp.Or(b.readyIn, r.epoch); b.FromDiff || !r.keepsDate(b, date) {
+		if b.FromDiff || !r.keepsDate(b, date) {
 			break
 		}
 		if date = b.Body.Date(); b.attested {

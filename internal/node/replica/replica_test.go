@@ -47,6 +47,7 @@ func newBench(t testing.TB, self wire.Peer) *bench {
 func (b *bench) Now() time.Duration                     { return time.Second + b.passed }
 func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
 func (b *bench) JudgedLag() uint64                      { return 8 }
+func (b *bench) Date([2]time.Duration) uint64           { return b.epoch + 1 }
 func (b *bench) BeatOf(epoch uint64) uint64             { return epoch }
 func (b *bench) Histories() wire.Histories              { return b.histories }
 func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }

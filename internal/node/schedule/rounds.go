@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -33,6 +34,7 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 	}
 	sc.lateBatches += uint64(missed)
 	sc.sealedAt = sc.env.Now() - age
+	sc.rhythm.sealed(m.Interim, age)
 	sc.rounds.Sealed(sc.sealedAt, sc.env.Now())
 	sc.enter(pace.Opening)
 	sc.restsUntil.Store(int64(sc.rounds.RestsUntil()))
@@ -116,7 +118,9 @@ func (sc *Schedule) CloseBatches(s *shards.Shard) {
 		s.Evict()
 		return
 	}
-	if resumedBytes > 0 {
+	if resumedBytes > 0 && sc.rounds.Passed() {
+		sc.closeSoon(s, false)
+	} else if resumedBytes > 0 {
 		sc.Took(s, resumedBytes)
 	}
 	if sc.reshapes.Imminent(s) {
@@ -127,6 +131,7 @@ func (sc *Schedule) CloseBatches(s *shards.Shard) {
 		before, batch := s.Head(), s.Close(partWork)
 		if closed = batch != nil; closed {
 			sc.batches++
+			sc.rhythm.closedAt = cmp.Or(sc.rhythm.closedAt, sc.env.Now())
 			sc.reshapes.Sample(s, before.Version, batch)
 			sc.parts.Closed(s, batch)
 			sc.followers.ExpectRefunds(s, batch)

@@ -66,6 +66,7 @@ type Schedule struct {
 
 	reshaping            bool // a shard is to split or merge
 	sealedAt             time.Duration
+	rhythm               rhythm
 	rescue               rescue
 	restsUntil, answerBy atomic.Int64
 	batches, lateBatches uint64

@@ -123,7 +123,7 @@ func TestH7AShardThatIsTooSlowForOneEpochSealsBothKinds(t *testing.T) {
 			c.slowBatches(delay)
 			kept, plain := c.writeBoth(40)
 			c.slowest(plain)
-			if c.slowest(kept); c.shard().Generation != generation || c.rolledBack == 0 || c.rolledBack > 10 {
+			if c.slowest(kept); c.shard().Generation != generation || c.rolledBack == 0 && delay > c.interval || c.rolledBack > 10 {
 				t.Errorf("%d batches were rolled back, and the generation went from %d to %d", c.rolledBack, generation, c.shard().Generation)
 			}
 			c.Blocked = nil
@@ -134,6 +134,27 @@ func TestH7AShardThatIsTooSlowForOneEpochSealsBothKinds(t *testing.T) {
 			c.finish()
 		})
 	}
+}
+
+// Each round then begins before the notice of the seal that it follows.
+func TestH7LateNoticesCostNoDates(t *testing.T) {
+	c := withHistory(scenario(t, usualEpochs(oneShard)))
+	c.Further = func(from, to wire.Peer) time.Duration {
+		if from.IsSealer() && !to.IsSealer() {
+			return c.interval / 5
+		}
+		return 0
+	}
+	var kept []*write
+	for i := range 200 {
+		kept = append(kept, c.newWrite(fmt.Appendf(nil, "k0%d", i), func(w *wire.Write) { w.ID.Epoch-- }))
+		c.submit(1, kept[i])
+		c.Run(c.interval / 10)
+	}
+	if got := c.slowest(kept[50:]); got > 3*time.Second || c.rolledBack > 2 {
+		t.Errorf("the writes took up to %v, and %d batches were rolled back", got, c.rolledBack)
+	}
+	c.finish()
 }
 
 func TestH7NoBackupAttestsAFalseChainOfDates(t *testing.T) {
@@ -299,7 +320,7 @@ func TestKeptWritesStarveNoSplit(t *testing.T) {
 	c.slowBatches(c.interval * 5 / 2)
 	c.Run(40 * c.interval)
 	began := c.Now()
-	if split(); c.Now() > began+12*c.interval {
+	if split(); c.Now() > began+10*c.interval {
 		t.Errorf("the split took %v, in epochs of %v", c.Now()-began, c.interval)
 	}
 	c.Blocked = nil
