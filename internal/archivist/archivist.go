@@ -230,8 +230,8 @@ func (a *Archive) end() uint64 {
 func isSound(v *volume.Volume) bool { return !v.Damaged() }
 func isAny(*volume.Volume) bool     { return true }
 
-// lagEpochs is how far an archive may be behind, and still count as following.
-const lagEpochs = 2 * wire.ReportEpochs
+// lagBeats is how far an archive may be behind, and still count as following.
+const lagBeats = 2 * wire.ReportEpochs
 
 // InService reports whether the sealers still take this archive's reports.
 func (a *Archive) InService() bool { return a.reported.Load() }
@@ -243,7 +243,7 @@ func (a *Archive) Ready() error {
 		return httpwire.Errorf(httpwire.Stale, "this archive's disk is full")
 	case d == nil || end == 0:
 		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to hear from a sealer, or to copy its first epoch")
-	case end+lagEpochs <= d.Epoch:
+	case end+a.cfg.Settings.EpochsFor(lagBeats) <= d.Epoch:
 		return httpwire.Errorf(httpwire.Stale, "this archive is at epoch %d, and the registry at %d", end-1, d.Epoch)
 	case len(a.sources(a.withoutDown(d))) > 0:
 		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to copy past epochs from the others")

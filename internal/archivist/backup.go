@@ -202,7 +202,7 @@ func (a *Archive) reviewBackup() wire.Backup {
 		since = self.Joined
 	}
 	b.Age = time.Duration(d.Epoch-min(d.Epoch, since)) * a.cfg.Settings.EpochInterval
-	if held := a.statements.Annexed(); held != nil && held.Epoch+wire.ReportEpochs >= d.Epoch {
+	if held := a.statements.Annexed(); held != nil && held.Epoch+a.cfg.Settings.EpochsFor(wire.ReportEpochs) >= d.Epoch {
 		if root, err := a.Root(since); err == nil {
 			b.Age = max(0, held.Time.Sub(root.Time))
 		}

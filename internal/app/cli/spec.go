@@ -28,7 +28,7 @@ func (s *specFlags) add(flags *pflag.FlagSet, defaults registry.Spec) {
 	flags.IntVar(&s.ShardNumbers, "shard-numbers", 0, shardNumbersHelp)
 	flags.IntVar(&s.Slots, "slots", defaults.Slots, "pages that one shard can have")
 	flags.IntVar(&s.PageRecords, "page-records", defaults.PageRecords, "records in a page before it splits")
-	flags.Uint64Var(&s.WindowEpochs, "window", defaults.WindowEpochs, "past `epochs` that stay provable")
+	flags.Uint64Var(&s.WindowEpochs, "window", defaults.WindowEpochs, "for how many `beats`, of 2 seconds each, past epochs stay provable")
 	flags.IntVar(&s.Scaling.MaxShards, "max-shards", 0, "split no further than this many shards (default: all that the opening key has room for)")
 	flags.IntVar(&s.Scaling.SplitWrites, "split-writes", defaults.Scaling.SplitWrites, "writes a second at which a shard splits")
 	flags.BoolVar(&s.noMerges, "no-merges", false, "keep small shards apart, until allow-merges is run")
@@ -36,7 +36,7 @@ func (s *specFlags) add(flags *pflag.FlagSet, defaults registry.Spec) {
 	flags.DurationVar(&s.Scaling.ReplaceAfter, "replace-after", defaults.Scaling.ReplaceAfter, "how long a node is down before it is given up")
 	flags.StringVar(&s.samplePath, "sample", "", "a `file` of typical keys, one a line, from which to draw the shards' ranges")
 	flags.StringVar(&s.keyDir, "key", "", "use the opening key in this `folder`, which a ceremony made")
-	flags.DurationVar(&s.EpochInterval, "epoch-interval", defaults.EpochInterval, "the time between roots, for tests")
+	flags.DurationVar(&s.EpochInterval, "epoch-interval", defaults.EpochInterval, "the time between beats, for tests")
 	flags.Lookup("epoch-interval").Hidden = true
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -13,21 +12,17 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file has a node collect its garbage early in an epoch. Marking a heap of gigabytes takes
-// two cores for half a second, and in a round that makes most batches miss their seal.
+// This file keeps a node's collections rare. Marking a heap of gigabytes takes two cores for half a second, and makes batches miss their seal.
 
-// A collection is brought forward by at most earlyPercent of an epoch, and only if they come twice as far apart.
-const earlyPercent = 150
+// The heap grows to hold garbagePercent of a beat's garbage, up to maxGCPercent and within the memory limit.
+const garbagePercent, maxGCPercent = 320, 200
 
-// So that they do, the heap grows to hold garbagePercent of an epoch's garbage, up to maxGCPercent and within the memory limit.
-const garbagePercent, maxGCPercent = 2*earlyPercent + 20, 200
-
-// It begins at a random time between these after the seal. The collector's threads outrank the jobs, so it must not
-// meet the seal's commit, or the collections of other nodes on the machine, which fill their heaps in step.
+// A node that has come to rest collects at a random time between these after the seal. The collector's threads outrank
+// the jobs, so it must not meet the seal's commit, or the collections of other nodes on the machine.
 const soonestCollection, latestCollection = 150 * time.Millisecond, 750 * time.Millisecond
 
 // A heap is the collector's state, in bytes.
-type heap struct{ allocated, used, live, goal, held uint64 }
+type heap struct{ allocated, live, goal, held uint64 }
 
 func readHeap() heap {
 	s := []metrics.Sample{
@@ -36,13 +31,7 @@ func readHeap() heap {
 	}
 	metrics.Read(s)
 	used := s[1].Value.Uint64()
-	return heap{s[0].Value.Uint64(), used, s[2].Value.Uint64(), s[3].Value.Uint64(), used + s[4].Value.Uint64() + s[5].Value.Uint64()}
-}
-
-// collectsSoon reports whether a collection is worth bringing forward, given the heap an epoch ago.
-func (h heap) collectsSoon(before heap) bool {
-	coming := (h.allocated - before.allocated) * earlyPercent / 100
-	return h.used+coming > h.goal && h.live+2*coming < h.goal
+	return heap{s[0].Value.Uint64(), s[2].Value.Uint64(), s[3].Value.Uint64(), used + s[4].Value.Uint64() + s[5].Value.Uint64()}
 }
 
 // percent returns the collector's setting for the garbage of the last epoch. It goes in steps, since a change stops the world.
@@ -98,17 +87,12 @@ func collectAfterSeals(ctx context.Context, sealed <-chan struct{}, inertBytes f
 			debug.SetGCPercent(percent)
 			now = readHeap()
 		}
-		switch {
-		case gives:
+		if gives {
 			wait.For(ctx, soonestCollection+rand.N(latestCollection-soonestCollection))
 			spare.Rest()
 			debug.FreeOSMemory()
 			now = readHeap()
 			repose.heldBytes = now.held
-		case !rests && now.collectsSoon(last):
-			if wait.For(ctx, soonestCollection+rand.N(latestCollection-soonestCollection)); readHeap().live == now.live {
-				runtime.GC()
-			}
 		}
 		last = now
 	}

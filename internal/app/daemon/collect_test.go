@@ -2,23 +2,7 @@ package daemon
 
 import "testing"
 
-func TestOnlyARareCollectionThatIsNearIsBroughtForward(t *testing.T) {
-	for name, test := range map[string]struct {
-		now  heap
-		want bool
-	}{
-		"far off":             {heap{allocated: 100, used: 1500, live: 1000, goal: 2000}, false},
-		"in the next epoch":   {heap{allocated: 100, used: 1860, live: 1000, goal: 2000}, true},
-		"nothing is written":  {heap{allocated: 0, used: 1990, live: 1000, goal: 2000}, false},
-		"one every few seals": {heap{allocated: 100, used: 1200, live: 1000, goal: 1300}, false},
-	} {
-		if got := test.now.collectsSoon(heap{}); got != test.want {
-			t.Errorf("%s: got %v, want %v", name, got, test.want)
-		}
-	}
-}
-
-func TestAHeapGrowsUntilCollectionsCanBeTimed(t *testing.T) {
+func TestAHeapGrowsUntilCollectionsAreRare(t *testing.T) {
 	for allocated, want := range map[uint64]int{0: gcPercent, 200: gcPercent, 450: 150, 5000: maxGCPercent} {
 		if got := (heap{allocated: allocated, live: 1000}).percent(heap{}, 0); got != want {
 			t.Errorf("%d bytes of garbage an epoch beside 1,000: got %d%%, want %d%%", allocated, got, want)

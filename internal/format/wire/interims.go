@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -39,24 +40,48 @@ func (s *Settings) IDSeals() uint64 { return uint64(cmp.Or(s.IDLife, idLife) / s
 // the ids of any batch that can still be sealed.
 func (s *Settings) NoticedSeals() uint64 { return s.IDSeals() + 4*s.JudgedLag() }
 
+// maxNoticedInterims is well over what NoticedSeals have had in any format.
+const maxNoticedInterims = 1 << 12
+
 // Interims are the epochs of interim seals, ascending.
 type Interims []uint64
 
 // Walk implements codec.Walker.
 func (list *Interims) Walk(c *codec.C) { codec.Each(c, (*[]uint64)(list), codec.Uint[uint64]) }
 
+// walkRuns is Walk for a notice. A busy registry seals every offbeat, so it has runs of every other epoch, each as its start and length.
+func (list *Interims) walkRuns(c *codec.C) {
+	var runs []uint64
+	for i, epoch := range *list {
+		if i == 0 || epoch != (*list)[i-1]+2 {
+			runs = append(runs, epoch, 0)
+		}
+		runs[len(runs)-1]++
+	}
+	if codec.Each(c, &runs, codec.Uint[uint64]); !c.Decoding() {
+		return
+	}
+	*list = nil
+	for run := range slices.Chunk(runs, 2) {
+		n := len(*list)
+		if len(run) < 2 || run[1] == 0 || run[1] > uint64(maxNoticedInterims-n) || n > 0 && run[0] == (*list)[n-1]+2 {
+			c.Fail("a notice has a bad run of interim seals")
+			return
+		}
+		*list = slices.Grow(*list, int(run[1]))
+		for i := range run[1] {
+			*list = append(*list, run[0]+2*i)
+		}
+	}
+}
+
 // Back returns the earliest epoch from which no more than the given number of regular seals
 // lead to epoch. The list must be complete from there on.
 func (list Interims) Back(epoch, seals uint64) uint64 {
-	from := epoch - min(epoch, seals)
-	for _, interim := range slices.Backward(list) {
-		if interim < from || from == 0 {
-			break
-		} else if interim <= epoch {
-			from--
-		}
-	}
-	return from
+	from, list := epoch-min(epoch, seals), list[:len(list)-len(list.From(epoch+1))]
+	// Each interim seal that is passed on the way back adds a step.
+	passed := sort.Search(len(list), func(i int) bool { return list[len(list)-1-i]+uint64(i) < from })
+	return from - min(from, uint64(passed))
 }
 
 // From returns those from an epoch on.

@@ -113,7 +113,11 @@ func (n *Notice) Walk(c *codec.C) {
 	}
 	codec.Int(c, &n.Age)
 	c.Bool(&n.Interim)
-	n.Interims.Walk(c)
+	if release.Six.In(c) {
+		n.Interims.walkRuns(c)
+	} else {
+		n.Interims.Walk(c)
+	}
 	codec.Uint(c, &n.WindowInterims)
 	merging := n.walkFlags(c)
 	codec.Uint(c, &n.JudgedLag)

@@ -122,7 +122,7 @@ func (d *Archives) ArchivedFrom() uint64 {
 	if d.Expired() == 0 {
 		return 0
 	}
-	return min(d.Expired()+2*ReportEpochs, d.mayExpire())
+	return min(d.Expired()+(&Settings{EpochInterval: d.EpochInterval}).EpochsFor(2*ReportEpochs), d.mayExpire())
 }
 
 // Annex returns what a statement's annex says of d.

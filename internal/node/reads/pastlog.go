@@ -17,8 +17,8 @@ import (
 // tlog.TileHashReader, which checks each against the newest signed root.
 
 const (
-	// defaultLogEpochs take 32 MiB, their headers 48 MiB, and at 2 s each are 24 days.
-	defaultLogEpochs = 1 << 20
+	// defaultLogEpochs take 64 MiB, their headers 96 MiB, and at one a second are 24 days.
+	defaultLogEpochs = 1 << 21
 	tileWidth        = 1 << wire.TileHeight
 	// tileGap is mayAsk's gap for one tile, with the few that it is checked by.
 	tileGap = 20 * time.Millisecond

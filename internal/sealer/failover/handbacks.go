@@ -15,7 +15,7 @@ import (
 const (
 	// steadyEpochs is how long a node is up before it gets its shards back.
 	steadyEpochs = 2
-	// A shard's handbacks are at least minHandbackGap epochs apart. The gap doubles
+	// A shard's handbacks are at least minHandbackGap beats apart. The gap doubles
 	// up to maxHandbackGap while they do not last, as when the preferred member
 	// reaches the sealers but not its backups.
 	minHandbackGap = 4
@@ -88,7 +88,7 @@ func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *l
 	if last.to != preferred || a.unfitness(shard, shard.Primary) > 0 {
 		last.gap = min(last.gap, minHandbackGap)
 	}
-	if state.Epoch < last.epoch+last.gap {
+	if state.BeatsSince(last.epoch) < last.gap {
 		return changes
 	}
 	// Readers ask the primary first, so it is not to be one that cannot prove yet, unless neither can.
@@ -117,7 +117,7 @@ func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *l
 		return changes
 	}
 	next := handback{to: preferred, epoch: state.Epoch, gap: minHandbackGap}
-	if state.Epoch < last.epoch+2*last.gap+minHandbackGap {
+	if state.BeatsSince(last.epoch) < 2*last.gap+minHandbackGap {
 		next.gap = min(max(2*last.gap, minHandbackGap), maxHandbackGap)
 	}
 	a.handbacks[shard.Shard] = next

@@ -17,7 +17,7 @@ import (
 // This file keeps past epochs at hand for lookups.
 
 // MaxCached is the most epochs that the cache may hold.
-const MaxCached = 256
+const MaxCached = 512
 
 // A pastEpoch is a cached view with its signed root.
 type pastEpoch struct {

@@ -14,7 +14,7 @@ import (
 // has a seventh of the window, and nodes that have restarted ask about all of it. See journal/full-size.md.
 
 // maxSketches is over twice the epochs of the default window, with its interim seals.
-const maxSketches = 512
+const maxSketches = 1024
 
 // A sketch is what stays of an epoch that was loaded: about 15 bytes for each shard number.
 type sketch struct {
