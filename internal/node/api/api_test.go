@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // A site is a readstest.Cluster with both ports of each node served.
@@ -70,8 +71,10 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func newSite(t *testing.T) *site {
-	s := &site{Cluster: readstest.New(t, readstest.Options{Window: 9}), t: t, taken: map[wire.Peer][]wire.Write{}}
+func newSite(t *testing.T) *site { return newGatedSite(t, nil) }
+
+func newGatedSite(t *testing.T, gate *sched.Gate) *site {
+	s := &site{Cluster: readstest.New(t, readstest.Options{Window: 9, Gate: gate}), t: t, taken: map[wire.Peer][]wire.Write{}}
 	s.decide = func(w wire.Write, decided func(wire.Result)) {
 		decided(wire.Result{Outcome: wire.Sealed, Epoch: s.Seal(w)})
 	}

@@ -15,12 +15,14 @@ const earlyCheckShards = 64
 func (u *Supply) CheckEarly() {
 	var states []commitment.State
 	for _, s := range u.shards.All() {
-		if !s.Leads() || !s.Ready() {
+		if !s.Ready() {
 			continue
 		}
 		for _, batch := range slices.Backward(s.After(0)) {
 			if batch.Version != nil {
-				states = append(states, commitment.State{Prover: s.Prover, Seq: batch.Seq, Data: batch.Data})
+				if s.Prover.WorthChecking(batch.Seq) {
+					states = append(states, commitment.State{Prover: s.Prover, Seq: batch.Seq, Data: batch.Data})
+				}
 				break
 			}
 		}
