@@ -1118,7 +1118,7 @@ guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
 	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''
 
 guard "strain: the ration of cold reads" internal/node/reads TestOnlyColdReadsAreTurnedAway \
-	internal/node/reads/lines.go 's.cfg.Gate.Cold(work)' '(*sched.Gate)(nil).Cold(work)'
+	internal/node/reads/cut.go '!s.cfg.Gate.EnterLow()' 'false'
 
 guard "strain: the trail after a restart" internal/node/store/versions TestAPartialVersionAgrees \
 	internal/node/store/versions/retrace.go 'if !due ||' 'if true || !due ||'

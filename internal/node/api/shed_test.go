@@ -11,12 +11,13 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // overspend has reads charged for far more than their share beside a starved batch, until stop is called.
 func overspend(jobs *sched.Scheduler) (stop func()) {
-	end, stopped := jobs.Starve(), make(chan struct{})
+	end, stopped := jobs.Starve(machine.Batch), make(chan struct{})
 	var spender sync.WaitGroup
 	spender.Go(func() {
 		for {

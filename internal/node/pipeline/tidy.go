@@ -36,7 +36,11 @@ func (t *tidier) run() {
 	var more bool
 	var err error
 	var wanted int
-	t.env.Go(machine.UpkeepUnless(t.behind), func() {
+	class := machine.Upkeep
+	if t.behind {
+		class = machine.Batch
+	}
+	t.env.Go(class, func() {
 		more, err = t.store.Tidy()
 		wanted = t.store.Tidiers()
 	}, func() {

@@ -141,18 +141,14 @@ func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (
 	if h := v.holding(key); h != nil && s.starting.Load() && s.recovering(h) && !slices.Contains(v.pins, epoch) {
 		return nil, s.elsewhere(key, nil, httpwire.Recovering, "this replica of shard %d is recovering", h.shard)
 	}
-	var root *Root
-	var shards []wire.SealedShard
-	var err error
-	recorded := false
-	if busy := s.cold(func() {
-		root, shards, err = s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
-			recorded = recorded || shard.Shard == nearest
-			return shard.Covers(key)
-		})
-	}); busy != nil {
-		return nil, s.elsewhere(key, nil, httpwire.Unavailable, "%v", busy)
+	if !s.cfg.Gate.EnterLow() {
+		return nil, s.elsewhere(key, nil, httpwire.Unavailable, "%v", errLow)
 	}
+	recorded := false
+	root, shards, err := s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
+		recorded = recorded || shard.Shard == nearest
+		return shard.Covers(key)
+	})
 	if err == nil && len(shards) == 0 && recorded && v.holding(key) == nil && !slices.Contains(v.pins, epoch) {
 		// Readers whose holders are down try many other nodes, which must not all ask a sealer.
 		return nil, s.notHeld(v, epoch, key)
@@ -308,7 +304,12 @@ func (s *Service) keepsUp(v *view, h *holding) bool {
 
 // inTurn runs work on src in a turn of a line, and returns the refusal for its error.
 func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.Permit) error) error {
-	var t line.Permit
+	t := line.Permit{Gate: s.cfg.Gate}
+	if src.cut != nil && s.mustGiveWay(src.holding) {
+		if err := s.giveWay(&t); err != nil {
+			return s.failed(src, key, err)
+		}
+	}
 	takenBytes, err := s.large.take()
 	if err == nil {
 		err = t.Enter(l)
@@ -316,7 +317,7 @@ func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.P
 	if err == nil {
 		err = work(&t)
 	}
-	s.leave(&t)
+	t.Leave()
 	if s.large.give(takenBytes); err != nil {
 		return s.failed(src, key, err)
 	}
@@ -335,7 +336,7 @@ func (s *Service) failed(src source, key []byte, err error) error {
 		return refusal // It is the caller's own.
 	} else if errors.Is(err, line.ErrBusy) {
 		return s.elsewhere(key, s.withPinHolders(src.cut, src.former), httpwire.Overloaded, "%v", err)
-	} else if errors.Is(err, errCold) {
+	} else if errors.Is(err, errLow) {
 		return s.elsewhere(key, s.withPinHolders(src.cut, src.former), httpwire.Unavailable, "%v", err)
 	}
 	src.version.CompareAndSwap(src.state, nil) // The store may have a repaired one next time.

@@ -40,23 +40,8 @@ func newLines(cores int, memoryBytes int64) lines {
 	}
 }
 
-// leave ends a read's turn, and charges the reads' share for it.
-func (s *Service) leave(t *line.Permit) {
-	if t.Leave(); t.Held() > 0 {
-		s.cfg.Gate.Charge(0, t.Held())
-	}
-}
-
-// errCold is no overload, since the node's other reads are welcome.
-var errCold = errors.New("this node has no time for more past epochs just now")
-
-// cold does work for a past epoch whose cut must be checked again, or whose terms must be derived.
-func (s *Service) cold(work func()) error {
-	if s.cfg.Gate.Cold(work) > 0 {
-		return errCold
-	}
-	return nil
-}
+// errLow is no overload, since the node's other reads are welcome.
+var errLow = errors.New("this node has no time for such a read just now")
 
 // Gate returns Config.Gate.
 func (s *Service) Gate() *sched.Gate { return s.cfg.Gate }
@@ -71,11 +56,35 @@ func (l *lines) lineOf(h *holding) *line.Line {
 
 // derivingLine returns the line in which to derive terms of h, which may be nil.
 func (s *Service) derivingLine(h *holding) *line.Line {
-	if h == nil || h.isHot() {
-		return s.lines.slow
-	}
-	if holders := h.holders.Load(); holders.member && holders.Primary != s.cfg.Self {
+	if !h.isHot() && s.isStray(h) {
 		return s.lines.stray
 	}
 	return s.lines.slow
+}
+
+// isStray reports whether this node is a backup of h, which may be nil.
+func (s *Service) isStray(h *holding) bool {
+	if h == nil {
+		return false
+	}
+	holders := h.holders.Load()
+	return holders.member && holders.Primary != s.cfg.Self
+}
+
+// mustGiveWay reports whether reads of h, or with nil of a cached shard, must call giveWay just now. Strays
+// cost several times what the primary's reads do, and would otherwise make an overload last once it has begun.
+func (s *Service) mustGiveWay(h *holding) bool {
+	return s.cfg.Gate.Tight() && (h == nil || h.isHot() || s.isStray(h))
+}
+
+// giveWay has a read wait for what the others leave of their share, if that is tight. It may take t out of its line.
+func (s *Service) giveWay(t *line.Permit) error {
+	if t.Low || !s.cfg.Gate.Tight() {
+		return nil
+	}
+	if t.Leave(); !s.cfg.Gate.EnterLow() {
+		return errLow
+	}
+	t.Low = true
+	return nil
 }

@@ -157,18 +157,16 @@ func (s *Service) openSlots(t *line.Permit, wanted []wantedSlot, waits patience)
 
 // openSlowly answers a request whose terms must be derived, unless it returns a refusal.
 func (s *Service) openSlowly(t *line.Permit, src source, r *commitment.Request) (refusal error) {
-	open := func() {
-		if refusal = t.Enter(s.derivingLine(src.holding)); refusal == nil {
-			s.slowOpenings.Add(1)
-			if r.Err = s.widen(src, r); r.Err == nil {
-				commitment.OpenSlowly(r)
-			}
+	if src.epoch+recentEpochs <= s.view.Load().epoch {
+		if refusal = s.giveWay(t); refusal != nil {
+			return refusal
 		}
 	}
-	if src.epoch+recentEpochs > s.view.Load().epoch || !s.cfg.Gate.Holding() {
-		open()
-	} else if t.Leave(); s.cold(open) != nil {
-		return errCold
+	if refusal = t.Enter(s.derivingLine(src.holding)); refusal == nil {
+		s.slowOpenings.Add(1)
+		if r.Err = s.widen(src, r); r.Err == nil {
+			commitment.OpenSlowly(r)
+		}
 	}
 	return refusal
 }

@@ -343,7 +343,7 @@ func readPast[T any](s *Service, read func() (T, error)) (none T, _ error) {
 	var value T
 	var err error
 	if !s.cfg.Within(pastTimeout, func() {
-		var permit line.Permit
+		permit := line.Permit{Gate: s.cfg.Gate, Low: true}
 		if err = permit.Enter(s.past.line); err == nil {
 			defer permit.Leave()
 			value, err = read()

@@ -98,16 +98,21 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 	defer clear(wanted)
 	b.sizes = append(b.sizes, make([]int, len(lookups))...)
 	var queue *line.Line
+	low := false
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
 		if l.Err == nil && s.isCached(l.Epoch, l.Key) {
-			l.Err = s.lookInCache(b.waits, &w.cached, l.Epoch, l.Key)
+			if l.Err = b.noteLow(nil, &low); l.Err == nil {
+				l.Err = s.lookInCache(b.waits, &w.cached, l.Epoch, l.Key)
+			}
 			if w.err = l.Err; l.Err == nil && queue == nil {
 				queue = s.lines.lineOf(nil)
 			}
 			continue
 		} else if l.Err == nil {
-			w.source, l.Err = s.sourceWithin(b.waits, l.Epoch, l.Key)
+			if w.source, l.Err = s.sourceWithin(b.waits, l.Epoch, l.Key); l.Err == nil {
+				l.Err = b.noteLow(w.holding, &low)
+			}
 		}
 		if w.err = l.Err; l.Err == nil {
 			if w.slot = w.state.Slot(l.Key); queue == nil {
@@ -119,13 +124,16 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 		return
 	}
 	s.awaitCache(wanted, lookups)
-	var t line.Permit
+	t := line.Permit{Gate: s.cfg.Gate}
 	var takenBytes int64
+	if b.refusal == nil && low {
+		b.refusal = s.giveWay(&t)
+	}
 	if b.refusal == nil {
 		takenBytes, b.refusal = s.enterWithin(b.waits, &t, queue)
 	}
 	b.proveAll(&t, lookups)
-	s.leave(&t)
+	t.Leave()
 	s.large.give(takenBytes)
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
@@ -142,6 +150,17 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 			s.countRead(w.holding)
 		}
 	}
+}
+
+// noteLow sets low if a lookup in h must give way. If other clients' lookups would wait with it, it puts it off instead.
+func (b *keyBatch) noteLow(h *holding, low *bool) error {
+	if !b.service.mustGiveWay(h) {
+		return nil
+	} else if b.waits != anyWait {
+		return ErrAlone
+	}
+	*low = true
+	return nil
 }
 
 // proveAll is the part of answer that needs the turn.

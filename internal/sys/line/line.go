@@ -4,6 +4,8 @@ package line
 import (
 	"errors"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // MaxWait is how long a request waits for a permit before it is refused, unless its line says otherwise.
@@ -28,9 +30,12 @@ func NewWithWait(permits int, wait time.Duration) *Line {
 
 // A Permit is a request's right to work. The zero Permit is in no line.
 type Permit struct {
+	// Gate, unless nil, is charged for the places that Enter gives, and with Low as for reads of low priority.
+	Gate *sched.Gate
+	Low  bool
+
 	line  *Line
-	since time.Time // zero unless it is timed
-	held  time.Duration
+	watch sched.Watch
 }
 
 // Enter gives up t's place in any other line, and waits for one in l.
@@ -47,7 +52,7 @@ func (t *Permit) Enter(l *Line) error {
 			return ErrBusy
 		}
 	}
-	t.line, t.since = l, time.Now()
+	t.line, t.watch = l, t.Gate.Begin()
 	return nil
 }
 
@@ -55,7 +60,7 @@ func (t *Permit) Enter(l *Line) error {
 func (t *Permit) TryEnter(l *Line) bool {
 	select {
 	case l.taken <- struct{}{}:
-		t.line, t.since = l, time.Time{}
+		t.line, t.watch = l, sched.Watch{}
 		return true
 	default:
 		return false
@@ -65,15 +70,11 @@ func (t *Permit) TryEnter(l *Line) bool {
 // Line returns the line in which t has a place, or nil.
 func (t *Permit) Line() *Line { return t.line }
 
-// Held returns for how long t has had the places that Enter gave it, and that it has left.
-func (t *Permit) Held() time.Duration { return t.held }
-
 // Leave ends the permit, if there is one.
 func (t *Permit) Leave() {
 	if l := t.line; l != nil {
-		if t.line = nil; !t.since.IsZero() {
-			t.held += time.Since(t.since)
-		}
+		t.line = nil
+		t.watch.End(0, t.Low)
 		<-l.taken
 	}
 }

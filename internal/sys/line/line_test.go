@@ -32,9 +32,6 @@ func TestAFullLineRefusesAfterItsWaitAndHoldsNoOtherUp(t *testing.T) {
 		if err := moved.Enter(slow); err != nil {
 			t.Error(err)
 		}
-		if first.Held() != MaxWait*3/2 || moved.Held() != 0 {
-			t.Errorf("the permits were held for %v and %v", first.Held(), moved.Held())
-		}
 		enter(slow, ErrBusy, MaxWait)
 		hasty := NewWithWait(1, time.Millisecond)
 		enter(hasty, nil, 0)

@@ -61,6 +61,9 @@ func (p *Pool) keep(thread chan func()) bool {
 // ProcessCPU returns the CPU time of all the process's threads.
 func ProcessCPU() time.Duration { return cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
+// OwnCPU returns that of the caller's thread.
+func OwnCPU() time.Duration { return cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) }
+
 func cpuTime(clock int32) time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(clock, &t) // It fails only for a clock that the system lacks.

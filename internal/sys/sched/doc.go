@@ -2,7 +2,7 @@
 // which has a share and lends what it leaves (journal/scheduler.md).
 //
 //	batches, and upkeep that service waits for   60% of each core that they want
-//	reads                                        30%
+//	reads                                        60% of those too, or 30% beside such upkeep
 //	other upkeep                                 10%
 //
 // The kernel does the fine work. Jobs run on threads that yield, so a read starts at once, in this process

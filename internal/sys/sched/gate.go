@@ -1,23 +1,25 @@
 package sched
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
 const (
-	// readsShare is what reads keep of each core that jobs want. They have the others whole.
-	readsShare = 0.3
+	// Reads keep batchShare of each core that a Batch job wants, and vitalShare of each that a Vital one does. They have the others
+	// whole. The first is twice what a usual load's reads take: too many writes are for flow control to stop, and reads
+	// that are held back cost more, so that a share near their need keeps them held back for good.
+	batchShare, vitalShare = 0.6, 0.3
+	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
+	leastLowShare = 0.1
 	// The process is taken to get at least leastGot of its cores.
 	leastGot = 0.25
-	// Cold reads may take one part in coldPart of that.
-	coldPart = 3
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
 	maxReadWait, maxRetryAfter = 100 * time.Millisecond, time.Second
-	// lookGap is the least time between two readings of the CPU clocks.
-	lookGap = 4 * time.Millisecond
 	// Reads that are under way for crowdedShare of the time have all that they can get.
 	crowdedShare = 0.8
 )
@@ -30,27 +32,30 @@ type Gate struct {
 
 	// openUntil is the time before which the jobs cannot be behind, so that reads take no lock.
 	openUntil         atomic.Int64
-	all, cold         account
-	holds, heldAtLast atomic.Int64 // the looks that found jobs behind, in all and at the last Crowded
+	holding, tight    atomic.Bool
+	all, low          tally
+	holds, heldAtLast atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
 	// These are under the Scheduler's lock.
-	lookedAt time.Duration
-	cores    float64 // that reads may use, or zero for all
-	// Time on the clock overstates what reads use when they wait for the disk or a core, and so does all
-	// the CPU time outside the jobs when writes are many. They are in debt only if both say so.
-	processCPU, jobsCPU, cpuDebt time.Duration
-	got                          float64 // the cores that the process has lately had
+	// The shares that all reads keep, that they must be within for low priority to count for nothing, and that it keeps.
+	kept, lesser, lowest account
+	paidAt               time.Duration
+	gotAt, processCPU    time.Duration
+	got                  float64 // the cores that the process has lately had
 
 	// These are for the caller of Crowded.
 	crowdedAt, chargedThen time.Duration
 }
 
-// An account has the time that some reads have taken.
-type account struct {
+// A tally has the time that some reads have taken.
+type tally struct {
 	charged, reads atomic.Int64 // in all
 	waiting        atomic.Int64
+}
 
-	// These are under the Scheduler's lock.
+// An account has how far a tally is beyond a share.
+type account struct {
+	cores                 float64 // that they may use, or zero for all
 	settled, settledReads int64
 	debt, mean            time.Duration
 }
@@ -60,9 +65,9 @@ func (g *Gate) open(s *Scheduler, slack time.Duration) {
 	g.openUntil.Store(int64(Never))
 }
 
-// Starve is for tests. It has the Scheduler take it that a Batch job waits for a core, and has for long, until end is called.
-func (s *Scheduler) Starve() (end func()) {
-	t := &Turn{Class: machine.Batch, Start: func() {}}
+// Starve is for tests. It has the Scheduler take it that a job waits for a core, and has for long, until end is called.
+func (s *Scheduler) Starve(class machine.Class) (end func()) {
+	t := &Turn{Class: class, Start: func() {}}
 	s.change(func(now time.Duration) {
 		s.turns.Ask(t, now)
 		s.turns.lag = maxLag
@@ -70,7 +75,44 @@ func (s *Scheduler) Starve() (end func()) {
 	return func() { s.change(func(now time.Duration) { s.turns.End(t, now) }) }
 }
 
-// Charge counts the time that some reads, or their refusals, have taken. Work that belongs to reads already counted has none.
+// A Watch times some work of reads, on one goroutine. While they are held back it keeps that on its thread, and counts CPU time,
+// since the clock would also count its waits for a core. So it is only for work of which little is under way at once.
+type Watch struct {
+	gate   *Gate
+	began  time.Duration
+	locked bool
+}
+
+// Begin starts a Watch.
+func (g *Gate) Begin() Watch {
+	switch {
+	case g == nil:
+		return Watch{}
+	case g.holding.Load():
+		runtime.LockOSThread()
+		return Watch{g, priority.OwnCPU(), true}
+	}
+	return Watch{g, g.s.now(), false}
+}
+
+// End charges for the work, which was that of so many reads. Work for reads that the port has counted has none.
+func (w Watch) End(reads int, low bool) {
+	var took time.Duration
+	switch {
+	case w.gate == nil:
+		return
+	case w.locked:
+		took = priority.OwnCPU() - w.began
+		runtime.UnlockOSThread()
+	case !w.gate.holding.Load():
+		took = w.gate.s.now() - w.began
+	}
+	if w.gate.all.charge(reads, took); low {
+		w.gate.low.charge(1, took)
+	}
+}
+
+// Charge counts the time that some reads, or their refusals, have taken.
 func (g *Gate) Charge(reads int, took time.Duration) {
 	if g != nil {
 		g.all.charge(reads, took)
@@ -82,29 +124,21 @@ func (g *Gate) Enter() (retryAfter time.Duration) {
 	if g == nil {
 		return 0
 	}
-	return g.await(&g.all, 1)
+	return g.await(&g.all)
 }
 
-// Cold runs work that costs as much as a hundred reads, unless it returns a time after which to come back.
-func (g *Gate) Cold(work func()) (retryAfter time.Duration) {
-	if g == nil {
-		work()
-		return 0
-	}
-	if retryAfter = g.await(&g.cold, coldPart); retryAfter == 0 {
-		began := time.Now()
-		work()
-		g.cold.charge(1, time.Since(began))
-	}
-	return retryAfter
-}
+// Tight reports whether reads of low priority must use EnterLow, as of the last Enter or Delay.
+func (g *Gate) Tight() bool { return g != nil && g.tight.Load() }
+
+// EnterLow is Enter again, for a read that has turned out to be of low priority. It reports whether that may go on.
+func (g *Gate) EnterLow() bool { return g == nil || g.await(&g.low) == 0 }
 
 // Delay is for reads that wait in their sockets, which costs nothing. It returns how long to leave them there.
 func (g *Gate) Delay() time.Duration {
 	if g == nil {
 		return 0
 	}
-	wait, _ := g.waits(&g.all, 1)
+	wait, _ := g.waits(&g.all)
 	return wait
 }
 
@@ -116,9 +150,15 @@ func (g *Gate) Shed(waited time.Duration) (retryAfter time.Duration) {
 	return min(waited, maxRetryAfter)
 }
 
-// Holding reports whether the jobs are behind, or were at the last look.
+// Holding reports whether the jobs are behind.
 func (g *Gate) Holding() bool {
-	return g != nil && g.s.now() >= time.Duration(g.openUntil.Load()) && g.look(nil) > 0
+	if g == nil {
+		return false
+	}
+	if g.s.now() >= time.Duration(g.openUntil.Load()) {
+		g.s.change(g.look)
+	}
+	return g.holding.Load()
 }
 
 // Crowded reports whether reads have been held back since the last call, and whether they had all that they could get.
@@ -131,8 +171,8 @@ func (g *Gate) Crowded() (held, crowded bool) {
 	return held, crowded
 }
 
-func (g *Gate) await(a *account, part float64) (retryAfter time.Duration) {
-	wait, queued := g.waits(a, part)
+func (g *Gate) await(a *tally) (retryAfter time.Duration) {
+	wait, queued := g.waits(a)
 	if wait+queued > maxReadWait {
 		return min(wait+queued, maxRetryAfter)
 	} else if wait > 0 {
@@ -143,73 +183,62 @@ func (g *Gate) await(a *account, part float64) (retryAfter time.Duration) {
 	return 0
 }
 
-// waits returns how long it takes to pay for the reads that are done, and then for those that wait. They have one part of the share.
-func (g *Gate) waits(a *account, part float64) (wait, queued time.Duration) {
+// waits returns how long it takes to pay for the reads that are done, and then for those that wait.
+func (g *Gate) waits(a *tally) (wait, queued time.Duration) {
 	if g.s.now() < time.Duration(g.openUntil.Load()) {
 		return 0, 0
 	}
-	g.look(func() {
-		if a.settle(g.cores / part); g.cpuDebt > 0 || a == &g.cold {
-			debt := a.debt
-			if a == &g.all {
-				debt = min(debt, g.cpuDebt)
+	g.s.change(func(now time.Duration) {
+		owing := &g.kept
+		if g.look(now); a == &g.low {
+			if owing = &g.lowest; g.lesser.wait() < g.lowest.wait() {
+				owing = &g.lesser
 			}
-			wait, queued = scale(debt, part/g.cores), scale(a.mean*time.Duration(a.waiting.Load()), part/g.cores)
+		}
+		if wait = owing.wait(); wait > 0 {
+			queued = scale(owing.mean*time.Duration(a.waiting.Load()), 1/owing.cores)
 		}
 	})
-	if wait > 0 && a == &g.all {
+	if wait > 0 {
 		g.holds.Add(1)
 	}
 	return wait, queued
 }
 
-// look returns the cores that reads may use, or zero for all. In the first case it calls held, unless nil, under the lock.
-func (g *Gate) look(held func()) (cores float64) {
-	g.s.change(func(now time.Duration) {
-		if now-g.lookedAt >= lookGap {
-			g.measure(now)
-		}
-		if cores = g.cores; cores > 0 && held != nil {
-			held()
-		}
-	})
-	return cores
-}
-
-// measure reads the CPU clocks.
-func (g *Gate) measure(now time.Duration) {
+// look brings the accounts up to now.
+func (g *Gate) look(now time.Duration) {
 	s := g.s
 	if s.turns.Advance(now); s.turns.Unweighed() >= weighGap {
 		s.weigh(now)
-	} else {
-		for _, j := range s.jobs {
-			s.count(j, now)
-		}
 	}
-	cpu, elapsed := s.processCPU(), now-g.lookedAt
-	used, earned := cpu-g.processCPU, scale(elapsed, g.cores)
-	g.got = (g.got*float64(weighGap) + float64(used)) / float64(weighGap+elapsed)
-	if g.cores == 0 { // What they were lent is not owed.
-		g.cpuDebt = 0
-		g.all.forgive()
-		g.cold.forgive()
-	} else {
-		g.cpuDebt = min(max(0, g.cpuDebt+used-(s.jobsCPU-g.jobsCPU)-earned), scale(maxRetryAfter, g.cores))
-		g.all.pay(earned, g.cores)
-		g.cold.pay(earned/coldPart, g.cores/coldPart)
+	if elapsed := now - g.gotAt; elapsed >= weighGap {
+		cpu := s.processCPU()
+		g.got = (g.got*float64(4*weighGap) + float64(cpu-g.processCPU)) / float64(4*weighGap+elapsed)
+		g.gotAt, g.processCPU = now, cpu
 	}
-	g.lookedAt, g.processCPU, g.jobsCPU, g.cores = now, cpu, s.jobsCPU, 0
-	if cores := float64(s.cores); s.turns.Lag() > g.slack {
-		// Jobs that wait for a core take all that the process can get, which is less than its cores if it shares them.
-		g.cores = max(g.got, leastGot*cores) * (1 - (1-readsShare)*float64(s.turns.Wanted())/cores)
+	// Jobs that wait for a core take all that the process can get, which is less than its cores if it shares them.
+	var got float64
+	if s.turns.Lag() > g.slack {
+		got = max(g.got, leastGot*float64(s.cores))
 	}
+	wanted, vital := s.turns.Wanted(), min(len(s.turns.running[machine.Vital]), s.cores)
+	free := float64(s.cores-wanted) / float64(s.cores)
+	share := (vitalShare*float64(vital) + batchShare*float64(wanted-vital)) / float64(s.cores)
+	g.kept.settle(&g.all, now-g.paidAt, got*(free+share))
+	g.lesser.settle(&g.all, now-g.paidAt, got*(free+share/2))
+	g.lowest.settle(&g.low, now-g.paidAt, got*leastLowShare)
+	g.paidAt = now
+	g.holding.Store(got > 0)
+	g.tight.Store(g.lesser.debt > 0)
 }
 
 // expect follows each change of the turns. The lag grows no faster than time passes.
 func (g *Gate) expect(now time.Duration) {
 	until, lag := Never, g.s.turns.Lag()
 	if lag <= g.slack {
-		g.cores = 0
+		g.kept.cores, g.lesser.cores, g.lowest.cores = 0, 0, 0
+		g.holding.Store(false)
+		g.tight.Store(false)
 	}
 	if g.s.turns.Wanted() > 0 || lag > g.slack {
 		until = now + g.slack - lag - g.s.turns.Unweighed()
@@ -217,25 +246,29 @@ func (g *Gate) expect(now time.Duration) {
 	g.openUntil.Store(int64(until))
 }
 
-func (a *account) charge(reads int, took time.Duration) {
+func (a *tally) charge(reads int, took time.Duration) {
 	a.charged.Add(int64(took))
 	a.reads.Add(int64(reads))
 }
 
-// settle adds the new charges to the debt. It forgives what so many cores
-// could not pay in maxRetryAfter, which a stall of the whole process could otherwise make minutes.
-func (a *account) settle(cores float64) {
-	charged, reads := a.charged.Load(), a.reads.Load()
-	took := min(time.Duration(charged-a.settled), scale(maxRetryAfter, cores))
-	// The mean is over the last few dozen reads.
-	const weight = 32
-	a.mean = (a.mean*weight + took) / time.Duration(weight+reads-a.settledReads)
-	a.debt, a.settled, a.settledReads = min(a.debt+took, scale(maxRetryAfter, cores)), charged, reads
+// settle adds the new charges to the debt, pays for the time that has passed, and gives a so many cores from now on.
+func (a *account) settle(t *tally, elapsed time.Duration, cores float64) {
+	// Reads come in bursts, so they may save up for maxReadWait. What they were lent is not owed.
+	charged, reads, least := t.charged.Load(), t.reads.Load(), -scale(maxReadWait, cores)
+	if took := time.Duration(charged - a.settled); a.cores == 0 || cores == 0 {
+		a.debt = least
+	} else {
+		const weight = 32 // The mean is over the last few dozen reads.
+		a.mean = (a.mean*weight + took) / time.Duration(weight+reads-a.settledReads)
+		a.debt = min(max(least, a.debt+took-scale(elapsed, a.cores)), scale(maxRetryAfter, cores))
+	}
+	a.cores, a.settled, a.settledReads = cores, charged, reads
 }
 
-func (a *account) pay(earned time.Duration, cores float64) {
-	a.settle(cores)
-	a.debt = max(0, a.debt-earned)
+// wait returns how long it takes to pay the debt.
+func (a *account) wait() time.Duration {
+	if a.debt <= 0 {
+		return 0
+	}
+	return scale(a.debt, 1/a.cores)
 }
-
-func (a *account) forgive() { a.debt, a.settled, a.settledReads = 0, a.charged.Load(), a.reads.Load() }

@@ -7,31 +7,29 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // A flood is some readers who obey refusals, beside jobs that are behind.
 type flood struct {
 	cores, jobs, readers int
 	got                  float64 // the cores that the process gets
-	// Each read is charged so long, and uses that part of it.
-	charged time.Duration
-	onCPU   float64
-	cold    bool
+	class                machine.Class
+	cost                 time.Duration // of each read
+	low                  bool
 }
 
 // run returns the cores' worth of reads that were charged once the jobs were behind, the refusals and the longest wait.
 func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Duration) {
 	const slack, length = 250 * time.Millisecond, 10 * time.Second
 	synctest.Test(t, func(*testing.T) {
-		var cpu, charged, refusals atomic.Int64
+		var charged, refusals atomic.Int64
 		var mu sync.Mutex
 		s := New(f.cores, slack)
-		s.processCPU = func() time.Duration { // The jobs have the rest.
-			s.jobsCPU = scale(s.now(), f.got) - time.Duration(cpu.Load())
-			return scale(s.now(), f.got)
-		}
+		s.processCPU = func() time.Duration { return scale(s.now(), f.got) }
 		for range f.jobs {
-			s.Starve()
+			s.Starve(f.class)
 		}
 		time.Sleep(slack)
 		var readers sync.WaitGroup
@@ -39,24 +37,22 @@ func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Dur
 			readers.Go(func() {
 				for s.now() < slack+length {
 					asked := s.now()
-					work := func() {
-						mu.Lock()
-						longest = max(longest, s.now()-asked)
-						mu.Unlock()
-						time.Sleep(f.charged)
-						cpu.Add(int64(scale(f.charged, f.onCPU)))
-						charged.Add(int64(f.charged))
-						s.Gate().Charge(1, f.charged)
-					}
-					var retryAfter time.Duration
-					if f.cold {
-						retryAfter = s.Gate().Cold(work)
-					} else if retryAfter = s.Gate().Enter(); retryAfter == 0 {
-						work()
+					retryAfter := s.Gate().Enter()
+					if retryAfter == 0 && f.low && !s.Gate().EnterLow() {
+						retryAfter = maxReadWait
 					}
 					if retryAfter > 0 {
 						refusals.Add(1)
 						time.Sleep(retryAfter)
+						continue
+					}
+					mu.Lock()
+					longest = max(longest, s.now()-asked)
+					mu.Unlock()
+					time.Sleep(f.cost)
+					charged.Add(int64(f.cost))
+					if s.Gate().all.charge(1, f.cost); f.low {
+						s.Gate().low.charge(1, f.cost)
 					}
 				}
 			})
@@ -74,20 +70,53 @@ func TestReadsKeepTheirShareWhileJobsAreBehind(t *testing.T) {
 		want    float64
 		refuses bool
 	}{
-		"no jobs":             {flood{1, 0, 4, 1, ms, 1, false}, 4, false},
-		"a batch":             {flood{1, 1, 4, 1, ms, 1, false}, readsShare, false},
-		"a shared core":       {flood{1, 1, 4, 0.5, ms, 1, false}, readsShare / 2, false},
-		"a crowd":             {flood{1, 1, 100, 1, ms, 1, false}, readsShare, true},
-		"two cores of four":   {flood{4, 2, 8, 4, ms, 1, false}, 2 + 2*readsShare, false},
-		"reads that wait":     {flood{1, 1, 4, 1, ms, 0.05, false}, 4, false},
-		"beside busy writers": {flood{1, 1, 4, 1, ms, 10, false}, readsShare, false},
-		"cold reads":          {flood{1, 1, 20, 1, 2 * ms, 1, true}, readsShare / coldPart, true},
+		"no jobs":           {flood{1, 0, 4, 1, machine.Batch, ms, false}, 4, false},
+		"a batch":           {flood{1, 1, 4, 1, machine.Batch, ms, false}, batchShare, false},
+		"vital upkeep":      {flood{1, 1, 4, 1, machine.Vital, ms, false}, vitalShare, false},
+		"a shared core":     {flood{1, 1, 4, 0.5, machine.Batch, ms, false}, batchShare / 2, false},
+		"a crowd":           {flood{1, 1, 100, 1, machine.Batch, ms, false}, batchShare, true},
+		"two cores of four": {flood{4, 2, 8, 4, machine.Batch, ms, false}, 2 + 2*batchShare, false},
+		"only low priority": {flood{1, 1, 8, 1, machine.Batch, ms, true}, batchShare / 2, false},
 	} {
 		got, refused, longest := test.run(t)
 		if math.Abs(got-test.want) > test.want/5 || refused > 0 != test.refuses || longest > maxReadWait {
 			t.Errorf("%s: reads had %.2f cores, want %.2f; %d were refused, and one waited for %v", name, got, test.want, refused, longest)
 		}
 	}
+}
+
+func TestAFloodOfLowPriorityDelaysNoOtherRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, length = 200 * time.Microsecond, 5 * time.Second
+		s := New(1, 0)
+		s.processCPU = s.now
+		s.Starve(machine.Batch)
+		time.Sleep(time.Minute)
+		g, end := s.Gate(), s.now()+length
+		var flood sync.WaitGroup
+		for range 50 {
+			flood.Go(func() {
+				for ; s.now() < end; time.Sleep(cost) {
+					if g.Enter() == 0 && g.EnterLow() {
+						g.all.charge(1, cost)
+						g.low.charge(1, cost)
+					}
+				}
+			})
+		}
+		for ; s.now() < end; time.Sleep(4 * cost) {
+			if asked := s.now(); g.Enter() > 0 || s.now() > asked {
+				t.Errorf("at %v a read was refused, or waited for %v", asked, s.now()-asked)
+				break
+			}
+			g.all.charge(1, cost)
+		}
+		flood.Wait()
+		want := 0.25 + leastLowShare
+		if got := time.Duration(g.all.charged.Load()).Seconds() / length.Seconds(); math.Abs(got-want) > want/10 {
+			t.Errorf("all reads had %.2f cores, want %v", got, want)
+		}
+	})
 }
 
 func TestReadsAreCrowdedWhenTheyFillTheCores(t *testing.T) {

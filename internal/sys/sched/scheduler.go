@@ -30,8 +30,8 @@ type Scheduler struct {
 	mu    sync.Mutex
 	turns *Turns
 	jobs  map[*priority.Thread]*job
-	// These are as far as they have been counted: of all jobs, and of the Batch and Vital ones since they were weighed.
-	jobsCPU, pressingCPU, pressingWait time.Duration
+	// These are of the Batch and Vital jobs, since they were last weighed.
+	pressingCPU, pressingWait time.Duration
 
 	timer   *time.Timer
 	timerAt time.Duration
@@ -41,9 +41,9 @@ type Scheduler struct {
 type job struct {
 	Turn
 	thread *priority.Thread
-	// The time and the thread's CPU time when they were last counted, and the rest of the time since its waits were.
-	at, cpu, offCore time.Duration
-	inTurn           bool
+	// The time and the thread's CPU time when they were last counted.
+	at, cpu time.Duration
+	inTurn  bool
 }
 
 // New returns the Scheduler of a process that computes on so many cores.
@@ -147,7 +147,7 @@ func (s *Scheduler) enter(j *job, class machine.Class) {
 	began := make(chan struct{})
 	s.change(func(now time.Duration) {
 		j.Class, j.Start = class, func() {
-			j.at, j.inTurn = j.began, true
+			j.at, j.cpu, j.inTurn = j.began, j.thread.CPU(), true
 			close(began)
 		}
 		s.turns.Ask(&j.Turn, now)
@@ -157,37 +157,26 @@ func (s *Scheduler) enter(j *job, class machine.Class) {
 
 func (s *Scheduler) leave(j *job, now time.Duration) {
 	s.count(j, now)
-	s.countWaits(j)
 	j.inTurn = false
 	if s.turns.End(&j.Turn, now); j.Class != machine.Upkeep && (s.turns.Wanted() == 0 || s.turns.Unweighed() >= weighGap) {
 		s.weigh(now)
 	}
 }
 
-// count reads the CPU clock of j.
+// count reads the CPU clock of j, and asks the kernel for how much of the other time it was waiting for a core.
 func (s *Scheduler) count(j *job, now time.Duration) {
-	if !j.inTurn {
-		return
+	if j.inTurn && j.Class != machine.Upkeep {
+		used := j.thread.CPU() - j.cpu
+		if s.pressingCPU += used; now-j.at-used > leastWait {
+			s.pressingWait += min(j.thread.Waited(), now-j.at-used)
+		}
+		j.at, j.cpu = now, j.cpu+used
 	}
-	used := j.thread.CPU() - j.cpu
-	if s.jobsCPU += used; j.Class != machine.Upkeep {
-		s.pressingCPU, j.offCore = s.pressingCPU+used, j.offCore+now-j.at-used
-	}
-	j.at, j.cpu = now, j.cpu+used
-}
-
-// countWaits asks the kernel how much of its time off a core j was waiting for one.
-func (s *Scheduler) countWaits(j *job) {
-	if j.offCore > leastWait {
-		s.pressingWait += min(j.thread.Waited(), j.offCore)
-	}
-	j.offCore = 0
 }
 
 func (s *Scheduler) weigh(now time.Duration) {
 	for _, j := range s.jobs {
 		s.count(j, now)
-		s.countWaits(j)
 	}
 	s.turns.Weigh(s.pressingCPU, s.pressingWait, now)
 	s.pressingCPU, s.pressingWait = 0, 0

@@ -24,8 +24,8 @@ const (
 	usualHeadBytes = 1 << 10
 	// maxEmptyLines are passed over before a request. Some clients send one after a body.
 	maxEmptyLines = 4
-	// mostCharged is more than HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
-	mostCharged = 100 * time.Microsecond
+	// mostCharged is about what HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
+	mostCharged = 40 * time.Microsecond
 )
 
 // A Server serves HTTP/1.0 and 1.1. All its fields are required.

@@ -26,8 +26,9 @@ func (g *gatherer) work() {
 			runtime.Gosched()
 		}
 		w.pausing = g.pauser.note(len(w.events), now)
+		watch := gate.Begin()
 		rest := g.runRound(w.events, now, now.Sub(w.caughtUpAt))
-		gate.Charge(len(w.events), time.Since(now))
+		watch.End(len(w.events), false)
 		if rest != nil && (w.full || now.Sub(w.restedAt) > shortStreak) {
 			g.spawn(rest.answerSoon)
 		} else if rest != nil && !g.stepAside(rest) {
