@@ -56,26 +56,17 @@ func (l *lines) lineOf(h *holding) *line.Line {
 
 // derivingLine returns the line in which to derive terms of h, which may be nil.
 func (s *Service) derivingLine(h *holding) *line.Line {
-	if !h.isHot() && s.isStray(h) {
+	if h == nil || h.isHot() {
+		return s.lines.slow
+	}
+	if holders := h.holders.Load(); holders.member && holders.Primary != s.cfg.Self {
 		return s.lines.stray
 	}
 	return s.lines.slow
 }
 
-// isStray reports whether this node is a backup of h, which may be nil.
-func (s *Service) isStray(h *holding) bool {
-	if h == nil {
-		return false
-	}
-	holders := h.holders.Load()
-	return holders.member && holders.Primary != s.cfg.Self
-}
-
-// mustGiveWay reports whether reads of h, or with nil of a cached shard, must call giveWay just now. Strays
-// cost several times what the primary's reads do, and would otherwise make an overload last once it has begun.
-func (s *Service) mustGiveWay(h *holding) bool {
-	return s.cfg.Gate.Tight() && (h == nil || h.isHot() || s.isStray(h))
-}
+// mustGiveWay reports whether reads of h, or with nil of a cached shard, must call giveWay just now.
+func (s *Service) mustGiveWay(h *holding) bool { return s.cfg.Gate.Tight() && (h == nil || h.isHot()) }
 
 // giveWay has a read wait for what the others leave of their share, if that is tight. It may take t out of its line.
 func (s *Service) giveWay(t *line.Permit) error {

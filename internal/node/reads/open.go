@@ -162,7 +162,10 @@ func (s *Service) openSlowly(t *line.Permit, src source, r *commitment.Request) 
 			return refusal
 		}
 	}
-	if refusal = t.Enter(s.derivingLine(src.holding)); refusal == nil {
+	queue := s.derivingLine(src.holding)
+	if refusal = t.Enter(queue); refusal != nil && queue == s.lines.stray {
+		return errLow // An overload would send this node's own shards' readers astray too.
+	} else if refusal == nil {
 		s.slowOpenings.Add(1)
 		if r.Err = s.widen(src, r); r.Err == nil {
 			commitment.OpenSlowly(r)

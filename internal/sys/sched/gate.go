@@ -15,7 +15,7 @@ const (
 	// that are held back cost more, so that a share near their need keeps them held back for good.
 	batchShare, vitalShare = 0.6, 0.3
 	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
-	leastLowShare = 0.1
+	leastLowShare = 0.15
 	// The process is taken to get at least leastGot of its cores.
 	leastGot = 0.25
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
@@ -31,10 +31,11 @@ type Gate struct {
 	slack time.Duration
 
 	// openUntil is the time before which the jobs cannot be behind, so that reads take no lock.
-	openUntil         atomic.Int64
-	holding, tight    atomic.Bool
-	all, low          tally
-	holds, heldAtLast atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
+	openUntil atomic.Int64
+	// These say that jobs are behind, that reads are past their lesser share too, and that they have spent most of their savings.
+	holding, tight, spent atomic.Bool
+	all, low              tally
+	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
 	// These are under the Scheduler's lock.
 	// The shares that all reads keep, that they must be within for low priority to count for nothing, and that it keeps.
@@ -144,7 +145,7 @@ func (g *Gate) Delay() time.Duration {
 
 // Shed is told for how long some reads have been left so. Unless they are to be served, it returns a time after which to come back.
 func (g *Gate) Shed(waited time.Duration) (retryAfter time.Duration) {
-	if waited <= maxReadWait || !g.Holding() {
+	if g == nil || waited <= maxReadWait || !g.spent.Load() {
 		return 0
 	}
 	return min(waited, maxRetryAfter)
@@ -230,6 +231,7 @@ func (g *Gate) look(now time.Duration) {
 	g.paidAt = now
 	g.holding.Store(got > 0)
 	g.tight.Store(g.lesser.debt > 0)
+	g.spent.Store(g.kept.debt > -scale(maxReadWait/10, g.kept.cores))
 }
 
 // expect follows each change of the turns. The lag grows no faster than time passes.
@@ -239,6 +241,7 @@ func (g *Gate) expect(now time.Duration) {
 		g.kept.cores, g.lesser.cores, g.lowest.cores = 0, 0, 0
 		g.holding.Store(false)
 		g.tight.Store(false)
+		g.spent.Store(false)
 	}
 	if g.s.turns.Wanted() > 0 || lag > g.slack {
 		until = now + g.slack - lag - g.s.turns.Unweighed()
