@@ -133,12 +133,19 @@ func TestAPowerCutWhileAShardComesLateLosesNothing(t *testing.T) {
 		return err == nil
 	})
 	m.halt()
-	silent.Store(0)
+	// The second shard's cuts are lost for good, so nothing else stores those epochs again.
+	lost := w.epoch()
+	w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		if r, ok := request.(*wire.PagesRequest); ok && r.Shard == 1 && r.Cut.Epoch <= lost {
+			return nil, wire.Failf(wire.NotHeld, "repaired past it")
+		}
+		return reply, nil
+	})
+	w.seal(readstest.Put("h", "last"))
 	for _, m.fs = range crashes {
 		w.edit(func(d *wire.Archives) { d.Find(m.id).Kept, d.Find(m.id).Backup = nil, wire.Backup{} })
-		m.start().keeps(0, w.epoch())
-		m.isBackedUp()
-		m.proves(0, w.epoch())
+		m.start().isBackedUp()
+		m.proves(w.epoch(), w.epoch())
 		m.halt()
 		w.replays(m.folder(), w.epoch(), w.epoch())
 	}
