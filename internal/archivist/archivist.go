@@ -180,7 +180,7 @@ func Open(cfg Config) (*Archive, error) {
 	saved, _ := a.savedLimits()
 	a.enforce(saved)
 	a.library, err = volume.Open(volume.Config{
-		FS: cfg.FS, Dir: cfg.Dir, Shelf: a.shelf, Params: a.params, MemoryBytes: part * libraryShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
+		FS: cfg.FS, Dir: cfg.Dir, Shelf: a.shelf, ObjectsDir: cfg.ObjectsDir, Params: a.params, MemoryBytes: part * libraryShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
 	})
 	return a, err
 }

@@ -53,10 +53,7 @@ func (a *Archive) persist(ctx context.Context, name string, try func() error, re
 	for warnings, pause := newWarnings(), a.pause(); ctx.Err() == nil; {
 		err := try()
 		if err == nil {
-			if last, had := a.backups.troubles.LoadAndDelete(name); had && !errors.Is(last.(error), errUnfinished) {
-				a.cfg.Log.Info("backing up again", "what", name)
-				a.reportSoon()
-			}
+			a.untrouble(name)
 			rest()
 			pause = a.pause()
 			continue
@@ -66,6 +63,13 @@ func (a *Archive) persist(ctx context.Context, name string, try func() error, re
 		}
 		wait.For(ctx, pause)
 		pause = min(2*pause, longestRest*a.cfg.Settings.EpochInterval)
+	}
+}
+
+func (a *Archive) untrouble(name string) {
+	if last, had := a.backups.troubles.LoadAndDelete(name); had && !errors.Is(last.(error), errUnfinished) {
+		a.cfg.Log.Info("backing up again", "what", name)
+		a.reportSoon()
 	}
 }
 

@@ -486,6 +486,85 @@ func TestVolumesOfAnEarlierReleaseGetTheirObjectsHoweverOftenThatIsInterrupted(t
 	m.proves(5, 14)
 }
 
+// A shrinkingDisk says that it is nearly full once it has been given some parts.
+type shrinkingDisk struct {
+	vfs.FS
+	parts atomic.Int64
+}
+
+func (d *shrinkingDisk) Rename(from, to string) error {
+	if strings.Contains(to, "parts") {
+		d.parts.Add(-1)
+	}
+	return d.FS.Rename(from, to)
+}
+
+func (d *shrinkingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.parts.Load() <= 0 {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 3 << 29}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
+}
+
+func TestEarlierEpochsLeaveRoomForNewOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{})
+	m := w.joinWith(nil, wire.KeyRange{}).start()
+	w.sealLarge()
+	m.backsUp()
+	m.halt()
+	all := len(namesWith(w.objectsIn(m.folder()), "/parts/"))
+	m.deleteObjects()
+	disk := &shrinkingDisk{FS: lockless{m.fs}}
+	disk.parts.Store(1)
+	m.fs = disk
+	m.start().isTroubled(wire.BackupLacksRoom)
+	w.sealRandom(3)
+	m.keeps(0, w.epoch())
+	if got := len(namesWith(w.objectsIn(m.folder()), "/parts/")); got != 1 || all < 2 {
+		t.Errorf("got %d parts of %d, want only the one that had room", got, all)
+	}
+	disk.parts.Store(100)
+	m.backsUp()
+	w.replays(m.folder(), 0, w.epoch())
+}
+
+// A slowBucket takes no object while its gate is locked.
+type slowBucket struct {
+	bucket.Store
+	gate sync.RWMutex
+}
+
+func (b *slowBucket) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	b.gate.RLock()
+	defer b.gate.RUnlock()
+	return b.Store.Put(ctx, name, body)
+}
+
+func TestASlowBucketOnlyAgesTheBackup(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t, readstest.Options{}), &slowBucket{Store: newQuickBucket()}
+	m := w.joinWith(store, wire.KeyRange{}).start()
+	m.backsUp()
+	before := w.epoch()
+	store.gate.Lock()
+	open := sync.OnceFunc(store.gate.Unlock)
+	defer open()
+	for range 20 {
+		w.sealNoise(40)
+		m.keeps(0, w.epoch())
+		w.closeWindow()
+	}
+	m.proves(0, w.epoch())
+	w.eventually("the backup is old", func() bool { return m.reported().Backup.Age >= 10*interval })
+	if got := m.reported().Backup.End; got != before+1 {
+		t.Errorf("it reports a backup that ends at %d, want %d", got, before+1)
+	}
+	open()
+	m.backsUp()
+	w.replays(store, 0, w.epoch())
+}
+
 func TestNoObjectIsBelieved(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, readstest.Options{})

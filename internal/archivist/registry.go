@@ -1,6 +1,7 @@
 package archivist
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -74,50 +76,73 @@ func (a *Archive) askCharter(have wire.Hash) (*wire.SignedCharter, error) {
 
 // keepKey stores the opening key, which is public. Its secrets are gone, so no part of it can be made again.
 func (a *Archive) keepKey(ctx context.Context) {
-	a.backups.troubles.Store("the opening key", errUnfinished)
-	a.persist(ctx, "the opening key", func() error { return a.storeKey(ctx) }, func() { wait.For(ctx, scrubRest) })
+	const name = "the opening key"
+	a.backups.troubles.Store(name, errUnfinished)
+	a.persist(ctx, name, func() error {
+		entries, err := a.shelf.Home().List(ctx, objects.KeyPrefix(a.params.ID))
+		if err != nil {
+			return err
+		}
+		lacked := map[string]bool{objects.ManifestLabel: true}
+		for shard := range uint32(a.params.Shards()) {
+			lacked[objects.SliceLabel(shard)] = true
+		}
+		for _, e := range entries {
+			delete(lacked, objects.Label(e.Name))
+		}
+		if err = a.storeKey(ctx, lacked); err == nil {
+			a.untrouble(name) // The scrub may take long.
+		} else if !errors.Is(err, errUnfinished) {
+			return err
+		}
+		damaged, failed := a.scrubKey(ctx, entries)
+		return errors.Join(err, failed, a.storeKey(ctx, damaged))
+	}, func() { wait.For(ctx, scrubRest) })
 }
 
-func (a *Archive) storeKey(ctx context.Context) error {
-	home, folder := a.shelf.Home(), objects.KeyPrefix(a.params.ID)
-	entries, err := home.List(ctx, folder)
-	if err != nil {
-		return err
-	}
+// scrubKey returns the labels of the damaged files among a sample.
+func (a *Archive) scrubKey(ctx context.Context, entries []bucket.Entry) (map[string]bool, error) {
 	var bytes int64
 	for _, e := range entries {
 		bytes += e.Bytes
 	}
-	sample, has := a.sample(bytes), map[string]bool{}
+	sample, damaged := a.sample(bytes), map[string]bool{}
 	for _, e := range entries {
-		if sample.Has(e.Name) {
-			if _, err := objects.Read(ctx, home, folder+"/"+e.Name); errors.Is(err, objects.ErrDamaged) {
-				a.lostObject(err)
-				continue
-			} else if err != nil {
-				return err
-			}
-			wait.For(ctx, time.Duration(e.Bytes)*scrubStep/scrubBytes)
+		if !sample.Has(e.Name) {
+			continue
 		}
-		has[objects.Label(e.Name)] = true
+		if _, err := objects.Read(ctx, a.shelf.Home(), objects.KeyPrefix(a.params.ID)+"/"+e.Name); errors.Is(err, objects.ErrDamaged) {
+			a.lostObject(err)
+			damaged[objects.Label(e.Name)] = true
+		} else if err != nil {
+			return damaged, err
+		}
+		wait.For(ctx, time.Duration(e.Bytes)*scrubStep/scrubBytes)
 	}
+	return damaged, nil
+}
+
+// storeKey stores the files with some labels. One that nobody gives delays no other.
+func (a *Archive) storeKey(ctx context.Context, labels map[string]bool) error {
 	var unfetched error
 	store := func(label string, fetch func() ([]byte, error)) error {
-		if has[label] {
+		if !labels[label] {
 			return nil
+		} else if err := a.library.RoomToCatchUp(); err != nil {
+			return err
 		}
 		data, err := fetch()
 		if err != nil {
 			unfetched = fmt.Errorf("%w: %w", errUnfinished, err)
 			return ctx.Err()
 		}
-		return objects.Write(ctx, home, folder+"/"+objects.Named(label, data), data)
+		return objects.Write(ctx, a.shelf.Home(), objects.KeyPrefix(a.params.ID)+"/"+objects.Named(label, data), data)
 	}
-	err = store(objects.ManifestLabel, a.wholeManifest)
+	err := store(objects.ManifestLabel, a.wholeManifest)
 	for shard := uint32(0); err == nil && int(shard) < a.params.Shards(); shard++ {
 		err = store(objects.SliceLabel(shard), func() ([]byte, error) { return a.cfg.Keys.File(shard) })
 	}
-	return errors.Join(err, unfetched)
+	return cmp.Or(err, unfetched)
 }
 
 // wholeManifest returns the manifest's file with the keys that only sealers need.

@@ -13,6 +13,8 @@ type Builder struct {
 	ctx context.Context
 	run *Run
 	to  side
+	// room, unless nil, may refuse each further part.
+	room func() error
 
 	epochs  segment
 	lacking uint32
@@ -24,8 +26,8 @@ type Builder struct {
 func (r *Run) Build() *Builder { return &Builder{ctx: context.Background(), run: r, to: local} }
 
 // BuildAtHome returns a Builder whose objects go straight to the bucket, if there is one.
-func (r *Run) BuildAtHome(ctx context.Context) *Builder {
-	return &Builder{ctx: ctx, run: r, to: r.shelf.home()}
+func (r *Run) BuildAtHome(ctx context.Context, room func() error) *Builder {
+	return &Builder{ctx: ctx, run: r, to: r.shelf.home(), room: room}
 }
 
 // Full reports whether it is time for a Flush.
@@ -68,6 +70,10 @@ func (b *Builder) AddRows(written []wire.Written) error {
 func (b *Builder) spill(addedBytes int) error {
 	if b.looseBytes += addedBytes; b.looseBytes < fullBytes {
 		return nil
+	} else if b.room != nil {
+		if err := b.room(); err != nil {
+			return err
+		}
 	}
 	e, part := &b.epochs[len(b.epochs)-1], append(make([]byte, 0, len(partMagic)+b.looseBytes), partMagic...)
 	var moved []*Blob

@@ -175,11 +175,16 @@ func (v *Volume) Export(ctx context.Context) error {
 		v.backlog = nil
 		return nil
 	}
-	// Following comes first, so this stops while that still has room.
-	if !v.library.cfg.Shelf.HasBucket() && v.library.roomFor(2) != nil {
-		return fmt.Errorf("%w, so epochs %d to %d are only in their index", ErrFull, missing[0].First, missing[0].End-1)
+	room := func() error {
+		if err := v.library.RoomToCatchUp(); err != nil {
+			return fmt.Errorf("%w, so epochs %d to %d are only in their index", err, missing[0].First, missing[0].End-1)
+		}
+		return nil
 	}
-	x, b := v.backlog, v.run.BuildAtHome(ctx)
+	if err := room(); err != nil {
+		return err
+	}
+	x, b := v.backlog, v.run.BuildAtHome(ctx, room)
 	if v.backlog = nil; x == nil || x.next != missing[0].First || x.table.Lacking() > 0 {
 		// Pebble may have forgotten a table without an error, and its epochs must not pass for idle ones.
 		if err := v.checkEpochs(); err != nil {

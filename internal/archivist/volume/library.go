@@ -50,6 +50,7 @@ type Config struct {
 	FS          vfs.FS
 	Dir         string
 	Shelf       *objects.Shelf
+	ObjectsDir  string // the shelf's folder
 	Params      scheme.Params
 	MemoryBytes int64 // for caches and unflushed writes
 	Files       int   // the most to hold open
@@ -260,16 +261,29 @@ func (s *Library) Bytes() (bytes int64) {
 }
 
 // Room returns ErrFull while nothing may be written.
-func (s *Library) Room() error { return s.roomFor(1) }
-
-func (s *Library) roomFor(reserves uint64) error {
+func (s *Library) Room() error {
 	if s.awaitingRoom.Load() > 0 || s.refusesFiles.Load() && s.probe() { // A file system that cannot say, or that has a quota, is full when a write says so.
 		return ErrFull
 	}
-	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < reserves*min(reserveBytes, usage.TotalBytes/reserveShare) {
+	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < reserveOf(usage) {
 		return ErrFull
 	}
 	return nil
+}
+
+func reserveOf(disk vfs.DiskUsage) uint64 { return min(reserveBytes, disk.TotalBytes/reserveShare) }
+
+// RoomToCatchUp returns ErrFull while only new epochs may be added to the objects' home.
+// Following comes first, so it keeps a share of the disk, or room for the archive to double if that is less.
+func (s *Library) RoomToCatchUp() error {
+	if s.cfg.Shelf.HasBucket() {
+		return nil
+	}
+	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.ObjectsDir)
+	if err == nil && usage.AvailBytes < max(2*reserveOf(usage), min(usage.TotalBytes/reserveShare, uint64(s.Bytes()))) {
+		return ErrFull
+	}
+	return s.Room()
 }
 
 // roomToOpen is Room before Pebble opens a volume for writing. It would hang or end the process if it

@@ -203,3 +203,48 @@ func TestAnExportGoesToABucketAndComesBack(t *testing.T) {
 		t.Errorf("got %d records, want the %d that were exported", len(got), len(want))
 	}
 }
+
+// A shard's holders hang before the archive has pulled its last cut.
+func TestAnArchiveGoesOnPastHoldersThatHang(t *testing.T) {
+	t.Parallel()
+	c := Start(t, withArchives(1), func(o *devcluster.Options) { o.Nodes, o.Spec.Shards = 8, 16 })
+	archive, stuck := c.Archives[0], []byte("a")
+	_, silent := c.Holders(t, stuck)
+	var other []byte
+	for first := 0; other == nil; first++ {
+		_, holders := c.Holders(t, []byte{byte(first)})
+		if shared := slices.DeleteFunc(holders[1:], func(p *devcluster.Process) bool { return !slices.Contains(silent, p) }); len(shared) < 2 && !slices.Contains(silent, holders[0]) {
+			other = []byte{byte(first)}
+		} else if first == 255 {
+			t.Fatal("no shard has a quorum on the other nodes")
+		}
+	}
+	awaitBackedUp(t, c, sealOne(t, c, client.Write{Key: other, Value: []byte("before")}))
+
+	archive.Pause()
+	late := sealOne(t, c, client.Write{Key: stuck, Value: []byte("late")})
+	for _, p := range silent {
+		p.Pause()
+	}
+	archive.Resume()
+	meanwhile := sealOne(t, c, client.Write{Key: other, Value: []byte("meanwhile")})
+	awaitArchives(t, c, func(_ uint64, a []client.Archive) bool {
+		segments, err := filepath.Glob(filepath.Join(archive.DataDir, "objects/*/0/archive-1/*/segments/*"))
+		Check(t, err)
+		return a[0].Backup.AgeSeconds > 1 && *a[0].Backup.Epoch < late && slices.ContainsFunc(segments, func(path string) bool {
+			var first, last, lacking uint64
+			_, _ = fmt.Sscanf(filepath.Base(path), "%d-%d-%d-", &first, &last, &lacking) // An unfinished one leaves zeros.
+			return first <= meanwhile && meanwhile <= last && lacking == 1
+		})
+	})
+
+	for _, p := range silent {
+		p.Resume()
+	}
+	awaitBackedUp(t, c, meanwhile)
+	for _, epoch := range []uint64{late, meanwhile} {
+		if got, _ := runBackup(t, c, 0, "verify-export", filepath.Join(archive.DataDir, "objects"), fmt.Sprint("--epoch=", epoch)); got.Records != 2 {
+			t.Errorf("got %+v at epoch %d, want 2 records", got, epoch)
+		}
+	}
+}
