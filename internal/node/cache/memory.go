@@ -98,7 +98,7 @@ func (c *Cache) trimTo(limitBytes int64, valueEpochs uint64) {
 		return 1 + c.age.Load() - min(c.age.Load(), s.read.Load())
 	}
 	// While an old epoch is being read, the states after it stay too. Their readers would each cost a member an opening.
-	ranks, oldest := map[*state]uint64{}, uint64(wire.NoEpoch)
+	ranks, oldest := map[*state]uint64{}, wire.NoEpoch
 	for _, s := range c.states {
 		if ranks[s] = rank(s); ranks[s] <= keptEpochs && c.isOld(&s.name) {
 			oldest = min(oldest, s.name.Epoch)

@@ -100,7 +100,7 @@ type state struct {
 	pages atomic.Pointer[pageList]
 	read  atomic.Uint64 // the cache's age when it was last asked for
 
-	name wire.StateName
+	name    wire.StateName
 	trusted bool // the name rests on the sealers
 	// The needs for it that are open.
 	ranges []*need
