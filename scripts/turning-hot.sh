@@ -3,7 +3,7 @@
 #
 #   scripts/turning-hot.sh PROGRAM CASE...
 #
-# A CASE is a number of reads a second. It may end in :zipf, in :epochs (ten of them), or in :kill, :slow or :primary, which
+# A CASE is a number of reads a second. It may end in :zipf, in :epochs (ten of them), in :crowd (200 clients), or in :kill, :slow or :primary, which
 # half-way through kill a cache, stop one for 80 ms in every 100, or kill the shard's primary. Each case has a shard of its own.
 # LOADER is the program that sends the loads, by default the same. The nodes have NODE_CORES from FIRST_CORE on, and the
 # sealers and the loads the next LOAD_CORES. LOGS names a file in which to keep the logs. It needs Linux, curl and jq.
@@ -63,6 +63,7 @@ for case in "$@"; do
 	case ${case#*:} in
 	zipf) flags=(--zipf) ;;
 	epochs) flags=(--epochs 10) ;;
+	crowd) flags=(--publishers 200) ;;
 	kill | slow | primary) trouble "${case#*:}" & ;;
 	esac
 	"${steady[@]}" --round $round --rate "$RATE" --start-at $((begin - 2)) --duration $((DURATION_S + 2))s --interval 2s >"$work/steady" &
