@@ -67,8 +67,6 @@ This is the first version, before any tuning, and with a seal every 2 s. The tim
 Mirrors lost fewer reads in three of the five pairs, and in the ten-epoch run of the caches 7% of the other shards' acknowledgements were late for 2 s. Nine mirrors on an idle machine are their best case: the caches' cost
 does not grow with their number, and the members sent 103 to 130 MB in every run.
 
-@@RESULTS@@
-
 ## What failed
 
 **A first version fell behind for good when the cores were short.** Nine nodes shared two cores, under 20,000 reads a second. The caches fetched 420 to 630 MB and the members sent 160 to 180.

@@ -43,11 +43,19 @@ const (
 	lanes
 )
 
+// A line is where a need waits for room.
+type line struct {
+	first wire.Peer
+	lane  lane
+}
+
 var laneAsks = [lanes]int{usualLane: 3, wholeLane: 1, oldLane: 1}
 
-// isOld reports whether a state is older than those that every cache keeps.
+const recentEpochs = 16
+
+// isOld reports whether a state is of an epoch for which a member may have to derive terms.
 func (c *Cache) isOld(name *wire.StateName) bool {
-	return name.Epoch != wire.NoEpoch && name.Epoch+keptEpochs < c.epoch
+	return name.Epoch != wire.NoEpoch && name.Epoch+recentEpochs < c.epoch
 }
 
 // A source is what the cache knows of a node that it asks.
@@ -163,8 +171,13 @@ func (c *Cache) requeue(a *ask, failed func(i int) bool) {
 func (c *Cache) askAll(now time.Duration) {
 	var drafts []*ask
 	var waiting []*need
+	var full []line
 	for i := 0; i < len(c.queue); i++ { // A need that ends may add another.
 		n := c.queue[i]
+		if n.seen == n.state.pages.Load() && slices.Contains(full, n.line) && now < n.began+needLife && !n.ended {
+			waiting, c.due = append(waiting, n), min(c.due, n.began+needLife) // Under a flood nearly all are such.
+			continue
+		}
 		s := c.ShardOf(n.keys.Lo)
 		switch {
 		case n.ended:
@@ -174,7 +187,12 @@ func (c *Cache) askAll(now time.Duration) {
 			c.end(n, false)
 		case now < n.retryAt:
 			waiting, c.due = append(waiting, n), min(c.due, n.retryAt)
-		case s.fences == nil && n.kind != wire.WantsStrips || !c.draft(s, n, &drafts, now):
+		case s.fences == nil && n.kind != wire.WantsStrips:
+			waiting, c.due = append(waiting, n), min(c.due, n.began+needLife)
+		case n.seen != nil && slices.Contains(full, n.line) || !c.draft(s, n, &drafts, now):
+			if n.seen = n.state.pages.Load(); !slices.Contains(full, n.line) {
+				full = append(full, n.line)
+			}
 			waiting, c.due = append(waiting, n), min(c.due, n.began+needLife)
 		}
 	}
@@ -252,9 +270,10 @@ func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool
 		}
 		a := (*drafts)[i]
 		a.message.Wants, a.needs, a.bases = append(a.message.Wants, want), append(a.needs, n), append(a.bases, pages)
-		a.weight, n.asked = a.weight+weight, a
+		a.weight, n.asked, n.seen = a.weight+weight, a, nil
 		return true
 	}
+	n.line = line{peers[0], in}
 	return false
 }
 

@@ -34,6 +34,8 @@ type need struct {
 	asked   *ask          // that it waits for, or nil
 	passed  []wire.Peer   // the sources that have failed it
 	retryAt time.Duration // before which it is not asked for again
+	line    line          // in which it last found no room
+	seen    *pageList     // its state's pages then
 	ended   bool
 }
 
