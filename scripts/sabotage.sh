@@ -696,7 +696,7 @@ guard "a node's silence until its own notice" internal/testing/sim TestANodeThat
 	internal/node/review.go 'if !n.session.Informed() {' 'if false {'
 
 guard "pruning by hearsay" internal/testing/sim TestANodeThatFollowsItsPeers \
-	internal/node/notice.go $'PublishHearsay(confirmed)\n\tn.relay.Age()\n\tn.upkeep.Age()' 'PublishHearsay(confirmed)'
+	internal/node/notice.go $'PublishHearsay(confirmed)\n\tn.upkeep.Age()' 'PublishHearsay(confirmed)'
 
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
 	internal/node/review.go 'n.run(n.recovery.AskMissed())' ''
