@@ -4,10 +4,9 @@
 #
 #   scripts/scaling.sh keys [bench flags]   load one set of keys, then raise the registry load on it through RATES
 #   scripts/scaling.sh append               append beside the registry load; STALL=6 pauses the sealers for 6 s
-#   scripts/scaling.sh mirrors [bench flags] turn one shard hot and then another, on one-core nodes
 #   scripts/scaling.sh grow                 go from 8 nodes to 16 and back under the registry load
 #
-# SERVER_CPUS and LOAD_CPUS, as lists for taskset, keep the cluster and the load apart, except for mirrors.
+# SERVER_CPUS and LOAD_CPUS, as lists for taskset, keep the cluster and the load apart.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 cpus=$(taskset -cp $$ | awk '{print $NF}')
@@ -43,7 +42,7 @@ preload() {
 pids() { jq --arg role "$1" '.[] | select(.name | startswith($role)) | .pid' "$work/cluster/processes.json"; }
 stats() { shardroot status --json | jq -r '.nodes[].url + "/v1/stats"' | xargs curl -s; }
 
-# spread prints the records on each node. Learners' and mirrors' copies count for
+# spread prints the records on each node. Learners' copies count for
 # their nodes, but do not raise the mean, which is that of three replicas.
 spread() {
 	say "$(shardroot status --json | jq -r '"\(.shards) shards, \(.spare_shards) spare"');" \
@@ -83,28 +82,6 @@ append)
 	say "meanwhile, on the other shards:"
 	cat "$work/others"
 	spread
-	;;
-mirrors)
-	start --nodes "${NODES:=20}" --memory 680MiB --cores 1 --shards 16 --max-shards 16 --slots 4096
-	parts=4 others="$NODES-$(($(nproc) - 1))"
-	for spot in a z; do preload --load hot-shard --prefix $spot --seed 1; done
-	core=0
-	for pid in $(pids node); do taskset -a -cp $((core++)) "$pid" >/dev/null; done
-	for pid in $(pids sealer); do taskset -a -cp "$others" "$pid" >/dev/null; done
-	for spot in a z; do
-		at=$(($(date +%s) + 8)) loads=()
-		for part in $(seq $parts); do
-			GOMAXPROCS=4 taskset -c "$others" shardroot bench --json --load hot-shard --prefix $spot --seed 1 --round 1 --verify 0.001 \
-				--part "$part/$parts" --start-at $at --rate "${RATE:-150000}" --duration "${DURATION:-20s}" --interval 1s "${@:2}" >"$work/part-$part" &
-			loads+=($!)
-		done
-		wait "${loads[@]}"
-		say "the keys under $spot turned hot; replicas of the two shards now:" \
-			"$(stats | jq -sc '[.[].replicas[]? | select(.ready and .records > 0) | .shard] | group_by(.) | map(length)')"
-		cat "$work"/part-* | jq -sr 'map(select(has("server_cpu_s") | not)) | group_by(.seconds) |
-			"thousands of proofs in each second: \(map(map(.reads_per_s) | add / 1000 | round))",
-			"worst read p99 in ms: \(map(map(.read_p99_ms) | max))", "refused: \(map(map(.refused) | add))"'
-	done
 	;;
 grow)
 	load=(--records "${RECORDS:-2000000}" --seed 1)

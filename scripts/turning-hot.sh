@@ -30,6 +30,7 @@ until grep -qs '^ready' "$work/out"; do
 	kill -0 $dev
 	sleep 0.2
 done
+await_jobs() { for job in $(jobs -p); do [ "$job" = "$dev" ] || wait "$job"; done; }
 pids() { jq -r ".[] | select(.role == \"$1\") | .pid" "$work/c/processes.json"; }
 mapfile -t nodes < <(pids node)
 for i in "${!nodes[@]}"; do taskset -apc $((FIRST_CORE + i % NODE_CORES)) "${nodes[i]}" >/dev/null; done
@@ -40,7 +41,7 @@ steady=("${bench[@]}" --seed 1 --records "$RECORDS" --sorted --batched)
 hot() { "${bench[@]}" --load hot-shard --records "$HOT_RECORDS" --hex --prefix "$(printf %02x $((37 * round % 256)))808080" --seed $((round + 1)) "$@"; }
 "${steady[@]}" --duration 0 >/dev/null
 for round in $(seq $#); do hot --duration 0 >/dev/null & done
-wait $(jobs -p | grep -vx $dev)
+await_jobs
 
 node_urls() { curl -s "http://127.0.0.1:$PORT/v1/map" | jq -r '.nodes[].url // empty'; }
 mapfile -t urls < <(node_urls)
@@ -69,7 +70,7 @@ for case in "$@"; do
 	"${steady[@]}" --round $round --rate "$RATE" --start-at $((begin - 2)) --duration $((DURATION_S + 2))s --interval 2s >"$work/steady" &
 	hot --round 1 --rate "${case%:*}" --start-at $begin --duration "${DURATION_S}s" --interval "${STEP_MS}ms" "${flags[@]}" >"$work/hot"
 	caches=$(route | jq '.mirrors | length')
-	wait $(jobs -p | grep -vx $dev)
+	await_jobs
 	jq -cs --arg case "$case" --slurpfile steady "$work/steady" --argjson caches "$caches" --argjson step "$STEP_MS" --argjson steps $((1000 * DURATION_S / STEP_MS)) \
 		--argjson supplied $(($(total cache_supplied_bytes_total) - supplied)) --argjson fetched $(($(total cache_fetched_bytes_total) - fetched)) '
 		(.[:-1][:$steps] | map(if .reads_per_s == 0 then 100 else .late_reads_percent end)) as $late |

@@ -46,7 +46,7 @@ function describe(shard: Shard, { nodes }: Snapshot): string {
       : "size not reported",
     `${plural(shard.writes, "write")}, ${plural(shard.reads, "read")}`,
     `${shard.healthy} healthy of ${shard.members.map(name).join(", ")}`,
-    ...(shard.mirrors?.length ? [`mirrored on ${shard.mirrors.map(name).join(", ")}`] : []),
+    ...(shard.mirrors?.length ? [`cached on ${shard.mirrors.map(name).join(", ")}`] : []),
   ].join("  ·  ");
 }
 

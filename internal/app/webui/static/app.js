@@ -401,7 +401,7 @@ function describe(shard, { nodes }) {
     shard.slots_used > 0 ? `${plural(shard.records, "record")}, ${size(shard.bytes)}, ${plural(shard.slots_used, "page")}` : "size not reported",
     `${plural(shard.writes, "write")}, ${plural(shard.reads, "read")}`,
     `${shard.healthy} healthy of ${shard.members.map(name).join(", ")}`,
-    ...shard.mirrors?.length ? [`mirrored on ${shard.mirrors.map(name).join(", ")}`] : []
+    ...shard.mirrors?.length ? [`cached on ${shard.mirrors.map(name).join(", ")}`] : []
   ].join("  \xB7  ");
 }
 var ShardMap = class {
