@@ -11,7 +11,7 @@ Found by: a tester (a model), on real processes
 **Cause.** The feed's name and its last change were kept only in `.confirmed`. A state without that file looked like one of an earlier release, which must go on. And `--into` neither kept nor read a bookmark.
 
 **Fix.** They are now an entry of the state's log, and the write that passes a step moves them too. `.confirmed` holds only what may be lost, and counts only for the feed that it names.
-`--into` registers as a reader, with the code and the bookmark of `import`. A state that has never been piped has no feed, so its format and its cost are as before.
+`--into` registers as a reader, with the code and the bookmark of `import`. A state that has only been printed has no feed, so its format and its cost are as before.
 
 | Option | Remarks |
 |---|---|
@@ -19,6 +19,9 @@ Found by: a tester (a model), on real processes
 | Have `--into` stop at changes that nobody has confirmed | Chosen, unless a bookmark shows that the copy has them. It cannot see a remote bookmark, so it also stops once after a remote import that ended well, and says how to go on |
 | Keep the bookmark in the copy itself | It would mend both, and the needless stops after runs that were applied in another way. It needs a key that the user has not asked for |
 
-**Limit.** A new, empty registry that is fed from an old state gets only the later changes, unless the state has changes that nobody confirmed. Without a mark in the copy, that looks the same as a copy whose bookmark is gone.
+**A third case.** The same `--initial --state S --into` command was given the config of a new registry, as its user would after restoring the copy. It ran on without a word, and that registry had 86 of 286 records.
+Pointed back at the first, it left out what it had written to the second. The state now names the registry that `--into` writes, and refuses any other (`TestAStateThatHasFedOneRegistryFeedsNoOther`).
+
+**Limit.** A new, empty registry that a pipe feeds from an old state gets only the later changes, unless the state has changes that nobody confirmed. Without a mark in the copy, that looks the same as a copy whose bookmark is gone.
 
 **Test.** `TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations` has the first case, and `TestARemoteImportStopsAtAGapAndSaysHowToFillIt` has both. See also `TestAFeedOutlastsARewriteOfItsLog` and `TestAStateThatIsMovedBesideAnothersConfirmationsRepeatsItsSteps`.

@@ -77,7 +77,10 @@ func (a *app) confirmer(c *client.Client) *watchlog.Confirmer {
 func (w *watch) registerCopy(ctx context.Context, confirmer *watchlog.Confirmer) error {
 	err := w.out.RegisterCopy(ctx, confirmer)
 	gap, isGap := errors.AsType[*watchlog.GapError](err)
-	if !isGap {
+	if errors.Is(err, watchlog.ErrOtherCopy) {
+		return usageErrorf("%w, and this one would get only the later changes. Give it a new --state and --initial, "+
+			"or --since the epoch up to which it is whole, as after a restore", err)
+	} else if !isGap {
 		return err
 	} else if gap.End == 0 {
 		return fmt.Errorf("%w. If an import elsewhere has read them, run that pipe once more. If it stops, it names an epoch, and otherwise take the last that it reaches. "+

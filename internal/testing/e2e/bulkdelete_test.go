@@ -198,6 +198,20 @@ func TestACopyPassesNoChangeThatWasRefused(t *testing.T) {
 	shell{config: to.ConfigPath()}.last(t, 0, "get", "b/00000", fmt.Sprint("--epoch=", pinnedWrite(t, to, "other", "1"))).want(t, "value", "v")
 }
 
+func TestAStateThatHasFedOneRegistryFeedsNoOther(t *testing.T) {
+	t.Parallel()
+	from, to, other := Start(t), Start(t, shortWindow), Start(t, shortWindow)
+	state := filepath.Join(t.TempDir(), "state")
+	args := func(into *Cluster, until uint64) []string {
+		return []string{"watch", "--initial", "--prefix=", fmt.Sprint("--until=", until), "--state", state, "--into", into.ConfigPath()}
+	}
+	finishCopy(t, from, args(to, pinnedWrite(t, from, "a", "1"))...)
+	// The other registry would lack a, and the first one b.
+	shell{config: from.ConfigPath()}.text(t, 2, args(other, pinnedWrite(t, from, "b", "2"))...).want(t, 2, "a new --state")
+	finishCopy(t, from, args(to, pinnedWrite(t, from, "c", "3"))...)
+	shell{config: to.ConfigPath()}.last(t, 0, "get", "b", fmt.Sprint("--epoch=", pinnedWrite(t, to, "other", "1"))).want(t, "value", "2")
+}
+
 func TestTheImportOfAWatchsFileEndsIfNoNodeAnswers(t *testing.T) {
 	t.Parallel()
 	c, file := Start(t), filepath.Join(t.TempDir(), "changes")

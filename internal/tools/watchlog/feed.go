@@ -9,16 +9,18 @@ import (
 
 // This file keeps in the log what a reader needs to find a gap, so that it goes wherever the state goes.
 
-// A feed has what an Offer has of the same names. It is zero until a run has made an offer.
+// A feed has what an Offer has of the same names. It is zero until a run has made an offer, or has written a copy itself.
 type feed struct {
 	name                       string
 	changedEnd, unconfirmedEnd uint64
+	into                       string // the Confirmer.Target of that copy
 }
 
 func (f *feed) Walk(c *codec.C) {
 	c.String(&f.name)
 	codec.Uint(c, &f.changedEnd)
 	codec.Uint(c, &f.unconfirmedEnd)
+	c.String(&f.into)
 }
 
 // after returns the feed once the state has passed some steps, and those to the epochs before confirmedEnd are confirmed.
@@ -50,7 +52,7 @@ func (l *Log) setFeed(f feed) error {
 
 // fresh is newLog for the log's state and its feed.
 func (l *Log) fresh() (data []byte, stateBytes int) {
-	if data, stateBytes = newLog(l.state); l.feed.name != "" {
+	if data, stateBytes = newLog(l.state); l.feed != (feed{}) {
 		data = frame.Append(data, &entry{kind: kindFeed, feed: l.feed})
 	}
 	return data, stateBytes

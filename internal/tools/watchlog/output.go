@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"io/fs"
 	"math"
@@ -71,11 +72,22 @@ func (l *Log) OpenOutput(to io.Writer, offers bool) (_ *Output, err error) {
 }
 
 // RegisterCopy makes the watch its own reader, which c keeps the bookmark of. Each Print then confirms what it shows,
-// so the copy must have sealed that. It returns a *GapError if the copy may lack changes that the state has passed.
+// so the copy must have sealed that. It returns a *GapError if the copy may lack changes that the state has passed, or [ErrOtherCopy].
 func (o *Output) RegisterCopy(ctx context.Context, c *Confirmer) error {
+	f := o.log.feed
+	if f.into != "" && f.into != c.Target {
+		return ErrOtherCopy
+	}
 	o.copy = &Registration{owner: c, run: o.run}
-	return o.copy.resume(ctx, o.offer())
+	if err := o.copy.resume(ctx, o.offer()); err != nil {
+		return err
+	}
+	f.into = c.Target
+	return o.log.setFeed(f)
 }
+
+// ErrOtherCopy means that a state has passed its changes to another registry, so this one needs a state of its own.
+var ErrOtherCopy = errors.New("this state has been used to write a copy into another registry")
 
 func (o *Output) offer() Offer {
 	f := o.log.feed
@@ -100,7 +112,7 @@ func (o *Output) Start(repeats bool, show func(*Offer) error) (err error) {
 	var offer *Offer
 	if o.pipe != nil {
 		if o.log.feed.name == "" {
-			err = o.log.setFeed(feed{name: rand.Text()})
+			err = o.log.setFeed(feed{name: rand.Text(), into: o.log.feed.into})
 		}
 		offer = new(o.offer())
 		offer.File, offer.Repeats = o.file.Name(), repeats

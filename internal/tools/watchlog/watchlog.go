@@ -326,7 +326,7 @@ func (l *Log) Settle() error {
 	if l.path == "" || l.file == nil || len(l.unprinted) > 0 {
 		return l.Save()
 	}
-	if l.closeFile(); l.feed.name != "" {
+	if l.closeFile(); l.feed != (feed{}) {
 		return l.create()
 	}
 	return userfile.Write(l.path, l.state.Bytes(), 0o666)
