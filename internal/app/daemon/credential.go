@@ -50,7 +50,7 @@ func (p *process) loadCredential(ctx context.Context) error {
 // watchStanding ends a process that was removed or replaced, which would
 // otherwise wait for ever for peers that refuse it.
 func (p *process) watchStanding(ctx context.Context, inService func() bool) {
-	for pause := watchInterval; wait.For(ctx, untilChores(pause)); {
+	for pause := watchInterval; wait.For(ctx, untilChores(p.Self.ID, pause)); {
 		if inService() || !wait.For(ctx, watchInterval/2+standingDelay(p.Self.ID)) || inService() {
 			pause = watchInterval
 			continue
@@ -74,7 +74,7 @@ func (p *process) stopForGood() {
 // it is due or the process has moved.
 func (p *process) watchCredential(ctx context.Context, path string, loaded []byte) {
 	var renewedAt time.Time
-	for nextChores(ctx) {
+	for p.nextChores(ctx) {
 		folder, cert := p.gate.current(), p.credential.Certificate()
 		// Only clients such as curl look at the host in a certificate.
 		host, _, _ := net.SplitHostPort(folder.Self.Addr)

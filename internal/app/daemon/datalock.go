@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/node"
@@ -19,7 +18,7 @@ func (p *process) watchDataLock(ctx context.Context, lock *registry.DataLock) {
 	if !p.Self.ID.IsSealer() && !p.Self.ID.IsArchive() {
 		step = watchInterval
 	}
-	for wait.For(ctx, machine.UntilStep(time.Now(), step)) {
+	for wait.For(ctx, untilChores(p.Self.ID, step)) {
 		if lock.Lost() {
 			p.env.Fail(fmt.Errorf("%s was removed, replaced or mounted over while in use", p.Path(registry.DataDir)))
 		}

@@ -22,7 +22,6 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -156,7 +155,7 @@ func (g *gate) raiseFormat(to release.Format) {
 
 // keep records a sealer's keepers in its folder, and repeats a save that has failed.
 func (g *gate) keep(ctx context.Context, interval time.Duration) {
-	for wait.For(ctx, machine.UntilStep(time.Now(), interval)) {
+	for wait.For(ctx, untilChores(g.current().Self.ID, interval)) {
 		state := g.ledger()
 		g.mu.Lock()
 		if state != nil && !slices.Equal(g.folder.Keepers, state.KeeperInfos()) {

@@ -113,7 +113,7 @@ func (p *process) governMemory(ctx context.Context, n *node.Node, grown signal) 
 			case <-ctx.Done():
 				return
 			case <-grown:
-			case <-time.After(untilChores(hiddenInterval)):
+			case <-time.After(untilChores(p.Self.ID, hiddenInterval)):
 				hidden = p.hiddenBytes(n.OutsideBytes())
 			case <-collected:
 				waiting = false

@@ -46,7 +46,7 @@ func (p *process) keepNames(ctx context.Context) {
 	p.env.expect(p.Self)
 	go func() {
 		var saved uint64
-		for nextChores(ctx) {
+		for p.nextChores(ctx) {
 			if state := p.gate.ledger(); state != nil {
 				for _, n := range state.Nodes {
 					if n != nil {

@@ -61,6 +61,8 @@ type Pulse struct {
 	Stutters bool
 	// Wakes says that it needs the receiver's pulses, which must therefore not sleep.
 	Wakes bool
+	// Asks says that it needs one at once.
+	Asks bool
 }
 
 // ShardBytes is an amount of disk for one shard.
@@ -97,6 +99,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Each(c, &p.WantsStateDiffs, codec.Uint[uint32])
 	c.Bool(&p.Stutters)
 	c.Bool(&p.Wakes)
+	c.Bool(&p.Asks)
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has

@@ -6,7 +6,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
-// This file has the messages by which the sealers watch a primary while its shards sleep. See docs/failover.md.
+// This file has the messages by which the sealers watch a primary in place of its backups. See docs/failover.md.
 
 func init() { register(240, &Alive{}, &Doubt{}) }
 
@@ -17,9 +17,9 @@ const (
 	AliveSlack = 100 * time.Millisecond
 )
 
-// Alive goes to a node's home in place of the pulses that its sleeping backups would get.
+// Alive goes to a node's home in place of the pulses that its backups would get.
 type Alive struct {
-	Last bool // they are awake again
+	Last bool // they get those again
 }
 
 // IsHeartbeat implements Heartbeat.
@@ -28,7 +28,7 @@ func (*Alive) IsHeartbeat() bool { return true }
 // Walk implements codec.Walker.
 func (a *Alive) Walk(c *codec.C) { c.Bool(&a.Last) }
 
-// A Doubt has the members of some nodes' sleeping shards ask those nodes for a pulse. It goes from their home to the other
+// A Doubt has the other members of some nodes' shards ask those nodes for a pulse. It goes from their home to the other
 // sealers, and from each sealer to its own nodes. A node may send one about itself. One about a sealer is passed on
 // like a SealerDown, and has that sealer's nodes ask all their peers. It is only a hint.
 type Doubt struct{ Nodes []Peer }

@@ -72,6 +72,7 @@ type conn struct {
 	// A stream is silent while it has no messages, and its reader gives each payload back once it is decoded.
 	// Any other connection pings all the time, since a caller may wait long for its reply.
 	stream       bool
+	offset       time.Duration   // of the process's beats
 	orderedBytes int             // the most that the ordered lane holds
 	payloadBytes uint32          // the most that one message takes
 	ctx          context.Context // ends with the connection, and has the reason as its cause
@@ -95,6 +96,7 @@ func (t *Transport) newConn(peer wire.Peer, inbound bool) *conn {
 	if peer.IsSealer() && t.config.Credential.Identity().Peer().IsSealer() {
 		c.payloadBytes = maxSnapshotBytes
 	}
+	c.offset = machine.Offset(t.config.Credential.Identity().Peer())
 	c.ctx, c.close = context.WithCancelCause(t.ctx)
 	return c
 }
@@ -157,7 +159,7 @@ func (c *conn) expect(due bool) {
 		patience += streamIdleAfter
 	}
 	// This fails only once the socket is closed, which the reader finds.
-	_ = c.socket.SetReadDeadline(time.Now().Add(onStep(patience)))
+	_ = c.socket.SetReadDeadline(time.Now().Add(c.onStep(patience)))
 }
 
 // startWriter is called with mu held.
@@ -191,17 +193,17 @@ func (c *conn) write() {
 }
 
 // onStep returns the time to the half second that is nearest to d from now, on which an idle process wakes anyway.
-func onStep(d time.Duration) time.Duration {
+func (c *conn) onStep(d time.Duration) time.Duration {
 	const step = 2 * machine.Beat
-	return d - step/2 + machine.UntilStep(time.Now().Add(d-step/2), step)
+	return d - step/2 + machine.UntilStep(time.Now().Add(c.offset+d-step/2), step)
 }
 
 // setPinger is called with mu held.
 func (c *conn) setPinger() {
 	if c.owing || c.reading || !c.stream {
-		c.pinger.Reset(onStep(pingAfter + machine.Beat/2))
+		c.pinger.Reset(c.onStep(pingAfter + machine.Beat/2))
 	} else {
-		c.pinger.Reset(onStep(max(pingAfter, time.Until(c.lastUsed.Add(streamIdleAfter+machine.Beat)))))
+		c.pinger.Reset(c.onStep(max(pingAfter, time.Until(c.lastUsed.Add(streamIdleAfter+machine.Beat)))))
 	}
 }
 

@@ -161,10 +161,17 @@ func (q *Queue[T]) plan(j *job[T], s *shards.Shard) {
 	}
 }
 
+// A job of under briefWrites is over in about a millisecond. To take a turn and a thread of its own would add a fifth to that.
+const briefWrites = 64
+
 // run starts a job, and counts it in running until it ends.
 func (q *Queue[T]) run(env machine.Env, running *int, j job[T]) {
 	*running++
-	env.Go(machine.Batch, func() { q.work.Compute(j.tasks) }, func() {
+	class := machine.Batch
+	if j.writes < briefWrites {
+		class = machine.Urgent
+	}
+	env.Go(class, func() { q.work.Compute(j.tasks) }, func() {
 		*running--
 		for i, s := range j.shards {
 			q.release(s)

@@ -13,7 +13,7 @@ const (
 	// CalmPulses is how many beats apart a peer gets pulses if it follows this node in a shard, and
 	// nothing is amiss. It gets one on every machine.Beat if something is, or if the node is busy.
 	CalmPulses = 2
-	// SparsePulses is the same for a peer on whose pulses no failover rests.
+	// SparsePulses is the same for a peer on whose pulses no failover rests, as when the sealers watch this node.
 	SparsePulses = 6
 	// SleepPulses is the same for a peer that needs none, because every shard that the two share is asleep.
 	SleepPulses = 128
@@ -42,7 +42,8 @@ type Peer struct {
 	doubtedUntil time.Duration // it took a living peer for dead, and is not believed in that
 	wellAt       time.Duration // its last healthy pulse, or when it became a peer
 	hearsAt      time.Duration // when its pulses turned Deaf, if they are
-	askedAt      time.Duration // since when it owes a pulse although it sleeps, or zero
+	askedAt      time.Duration // since when it owes a pulse ahead of its next, or zero
+	trip         time.Duration // the part of its time to answer that is no lateness
 	broken       bool          // its connection broke after that pulse
 }
 
@@ -56,7 +57,7 @@ func (p *Peer) Hear(now time.Duration) {
 		late = 0 // Such pulses are not exact.
 	}
 	if p.askedAt != 0 {
-		late = now - p.askedAt - pulseGrace/2 // A round trip is no lateness.
+		late = now - p.askedAt - p.trip
 	}
 	if p.Pulse.Boot != 0 && !p.broken && late < maxPulseGrace {
 		if p.lateness = max(p.lateness, late); p.givenUpBy != nil {
@@ -90,12 +91,25 @@ func (p *Peer) TakePulse(pulse *wire.Pulse, recent uint64, now time.Duration) bo
 // Asleep reports whether the peer has said that its next pulse is far off.
 func (p *Peer) Asleep() bool { return p.Pulse.Next > SparsePulses*machine.Beat }
 
-// Rouse notes that the peer has been told to wake at the given time. If it sleeps, it owes a pulse from then on.
-func (p *Peer) Rouse(at time.Duration) {
+// Rouse notes that the peer is being told to wake. If it sleeps, it owes a pulse from now on.
+func (p *Peer) Rouse(now time.Duration) {
 	if p.Asleep() && p.askedAt == 0 {
-		p.askedAt = max(at, 1)
+		p.askedAt, p.trip = max(now, 1), pulseGrace/2
 	}
 }
+
+// Sparse reports whether the peer's own pulses are too far apart for a failover to rest on them.
+func (p *Peer) Sparse() bool { return p.Pulse.Next > CalmPulses*machine.Beat }
+
+// Doubt notes that the peer's sign of life to the sealers has been due since the given time. It owes a pulse from then on.
+func (p *Peer) Doubt(since time.Duration) {
+	if p.Sparse() && p.askedAt == 0 {
+		p.askedAt, p.trip = max(since, 1), 0
+	}
+}
+
+// Owes reports whether the peer has yet to answer Rouse or Doubt.
+func (p *Peer) Owes() bool { return p.askedAt != 0 }
 
 // Break notes that the connection has broken, and reports whether that is news.
 func (p *Peer) Break() bool {
@@ -158,7 +172,7 @@ func (p *Peer) quiet() time.Duration {
 // heardBy returns when its next message is overdue.
 func (p *Peer) heardBy() time.Duration {
 	if p.askedAt != 0 {
-		return p.askedAt + p.grace()
+		return min(p.askedAt+p.grace(), p.heardAt+p.quiet())
 	}
 	return p.heardAt + p.quiet()
 }

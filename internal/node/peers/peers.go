@@ -33,8 +33,10 @@ type Peer struct {
 	reliesUntil time.Duration // it leaves the attesting of some shard to this node
 	// needed says that this node needs its pulses, and lulled that it has been told to expect none for long.
 	needed, lulled bool
-	doubtedUntil   time.Duration
-	locals         local.Values
+	// leads says that this node follows it in some shard, and spared that it gets sparse pulses though it follows this node.
+	leads, spared bool
+	doubtedUntil  time.Duration
+	locals        local.Values
 }
 
 // NewLocal returns a function that finds a part's own state in a peer. It is for the initializer of a package's variable.
@@ -73,12 +75,14 @@ type Set struct {
 	busy    bool   // as of the last pulse
 
 	// stride is how many beats may pass from the last pulse, at pulsedAt, to the next.
-	stride     uint64
-	pulsedAt   time.Duration
-	anyAwake   bool          // of the shards, as of that pulse
-	awakeUntil time.Duration // no peer sleeps before this
-	watcher    wire.Peer     // the sealer that expects a wire.Alive by aliveAt, or zero
-	aliveAt    time.Duration
+	stride        uint64
+	pulsedAt      time.Duration
+	light, calm   bool          // as of that pulse
+	homelessUntil time.Duration // no further doubt of the home is heeded before this
+	anyAwake      bool          // of the shards, as of that pulse
+	awakeUntil    time.Duration // no peer sleeps before this
+	watcher       wire.Peer     // the sealer that expects a wire.Alive by aliveAt, or zero
+	aliveAt       time.Duration
 }
 
 // NewSet returns a set that has met nobody.
@@ -123,7 +127,8 @@ func (ps *Set) Hear(p *Peer, pulse *wire.Pulse) {
 	if pulse.Boot != boot {
 		p.owedPulse = 0
 	}
-	if pulse.Wakes && p.lulled {
+	if pulse.Asks || pulse.Wakes && p.lulled {
+		p.owedPulse = 0
 		ps.PulseBy(0)
 	}
 	for _, id := range pulse.Silent {

@@ -46,7 +46,7 @@ func (p *Peer) RelyUntil(at time.Duration) { p.reliesUntil = at }
 func (ps *Set) BeginPulse(writes uint64) {
 	ps.writes += writes - ps.writes/BusyPulses
 	ps.busy = ps.writes >= BusyPulses*writesPerPulse*uint64(len(ps.ordered))
-	ps.pulseAt = ps.env.Now() + PulseInterval - min(machine.SinceBeat(ps.env.Wall()), MaxPulseShift)
+	ps.pulseAt = ps.env.Now() + PulseInterval - min(machine.SinceBeat(ps.beatTime()), MaxPulseShift)
 	passed := uint64((ps.env.Now() - ps.pulsedAt + PulseInterval - machine.TickInterval) / PulseInterval)
 	ps.pulses, ps.pulsedAt, ps.stride = ps.pulses+min(max(passed, 1), ps.stride), ps.env.Now(), 1
 }
@@ -64,31 +64,33 @@ func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
 	for _, p := range ps.ordered {
 		assert.That(p.Draft == nil, "each pulse leaves before the next is drafted")
 		own.Deaf = ps.Silent(p)
-		p.led, p.Draft = now < p.reliesUntil, new(own)
+		p.led, p.leads, p.Draft = now < p.reliesUntil, false, new(own)
 		p.needed = amiss || p.led || now < p.doubtedUntil
 	}
-	ps.anyAwake = false
+	ps.anyAwake, ps.light = false, !amiss && own.BusyPercent < workingPercent
 	for _, s := range ps.shards.All() {
 		if !s.Listed() {
 			continue
 		}
-		unready, leads := !s.Ready() || s.Abdicated() || declines(s), s.State().Primary == ps.session.Self()
-		unchecked := s.Unchecked()
+		primary := s.State().Primary
+		unready, unchecked, leads := !s.Ready() || s.Abdicated() || declines(s), s.Unchecked(), primary == ps.session.Self()
 		if !unready && !unchecked && ps.busy {
 			continue
 		}
-		awake := ps.awake(s) || (unready || unchecked) && s.Follows()
-		if ps.anyAwake = ps.anyAwake || awake; !awake && !leads && !unready && !unchecked {
-			continue
-		}
+		awake, unsettled := ps.awake(s)
+		unsettled = unsettled || (unready || unchecked) && s.Follows()
+		ps.anyAwake, ps.light = ps.anyAwake || awake, ps.light && !unsettled
 		for _, id := range s.State().Followers() {
-			if p := ps.byID[id]; p != nil {
-				if p.led, p.needed = p.led || leads, p.needed || awake; unready {
-					p.Draft.Unready = append(p.Draft.Unready, s.Shard())
-				}
-				if unchecked {
-					p.Draft.Unchecked = append(p.Draft.Unchecked, s.Shard())
-				}
+			p := ps.byID[id]
+			if p == nil {
+				continue
+			}
+			p.led, p.leads, ps.light = p.led || leads, p.leads || id == primary, ps.light && !p.Lacks(s.Shard())
+			if p.needed = p.needed || unsettled || awake && (leads || id == primary || own.BusyPercent >= workingPercent); unready {
+				p.Draft.Unready = append(p.Draft.Unready, s.Shard())
+			}
+			if unchecked {
+				p.Draft.Unchecked = append(p.Draft.Unchecked, s.Shard())
 			}
 		}
 	}
@@ -96,30 +98,36 @@ func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
 
 // SpacePulses completes the drafts, and drops those that need not go.
 func (ps *Set) SpacePulses(host Repose) {
+	now, backups := ps.env.Now(), 0
 	for _, p := range ps.ordered {
-		if p.Draft.Wakes = p.needed; p.needed {
-			p.Rouse(ps.env.Now())
-			if !p.suspected {
-				ps.reviewAt = min(ps.reviewAt, p.Deadline())
-			}
+		if p.led {
+			backups++
 		}
-		p.spacePulse(ps.busy)
+	}
+	for _, p := range ps.ordered {
+		if p.needed {
+			p.Rouse(now)
+		}
+		if p.Draft.Wakes, p.Draft.Asks = p.needed, p.Owes(); p.Owes() && !p.suspected {
+			ps.reviewAt = min(ps.reviewAt, p.Deadline())
+		}
+		p.spacePulse(ps.busy, ps.light && backups >= watchedBackups && now >= p.reliesUntil)
 	}
 	ps.rest(host)
 }
 
 // spacePulse says in the pulse for p when the next will come, or drops it if p
 // expects none yet and it has no news. Waking for pulses is much of a small node's work.
-func (p *Peer) spacePulse(busy bool) {
+func (p *Peer) spacePulse(busy, watched bool) {
 	pulse, every := p.Draft, uint64(liveness.SparsePulses)
 	switch {
 	case !p.needed && !p.Pulse.Wakes && p.Pulse.Boot != 0 && len(pulse.SplitRoom) == 0:
 		every = liveness.SleepPulses
-	case p.needed && p.Asleep() || busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason ||
+	case pulse.Asks || busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason ||
 		len(pulse.Unready)+len(pulse.Unchecked)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
 		p.Pulse.Boot == 0 || p.Pulse.Deaf:
 		every = 1
-	case p.led:
+	case p.led && !watched:
 		every = liveness.CalmPulses
 	}
 	// Pulses for different peers fall together, so that fewer ticks have any to send.
@@ -127,10 +135,10 @@ func (p *Peer) spacePulse(busy bool) {
 	if every == liveness.SleepPulses && next-pulse.Count <= liveness.SparsePulses {
 		next += every
 	}
-	if pulse.Count < p.owedPulse && p.owedPulse <= next {
+	if pulse.Count < p.owedPulse && p.owedPulse <= next && !pulse.Asks {
 		p.Draft = nil
 		return
 	}
 	p.owedPulse, pulse.Next = next, time.Duration(next-pulse.Count)*PulseInterval
-	p.lulled = every == liveness.SleepPulses
+	p.lulled, p.spared = every == liveness.SleepPulses, every == liveness.SparsePulses
 }

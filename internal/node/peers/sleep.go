@@ -12,6 +12,7 @@ import (
 
 // This file lets quiet shards sleep (docs/failover.md). Two peers whose shared shards all sleep send each other hardly any pulse.
 // The primary of such a shard tells its home that it lives instead, and the home has the backups ask if that stops.
+// A node with few writes and many backups does so too, and the two backups of its shards do not pulse to each other.
 
 const (
 	// A shard sleeps once nothing has happened to it for awakeBeats.
@@ -21,36 +22,48 @@ const (
 	// A node whose peers all sleep reviews its shards with each notice, and otherwise after calmBeats of
 	// machine.Beat. If it is dormant too, it waits restingBeats, which is a little longer than a notice takes.
 	calmBeats, restingBeats = 2, 9
+	// With watchedBackups, signs of life to the home save more pulses than they cost.
+	watchedBackups = 4
+	// From workingPercent on, a node's backups must know how busy it is, to choose which of them computes first.
+	workingPercent = 25
 )
 
 // An activity is what has last happened to a shard.
 type activity struct {
-	head       wire.Position
+	cut        wire.Position
 	generation uint64
-	until      time.Duration
+	// It is awake until writtenUntil, and all its holders need each other's pulses until unsettledUntil.
+	writtenUntil, unsettledUntil time.Duration
 }
 
 var activityOf = shards.NewLocal[activity]()
 
-// awake reports whether a shard has, or has lately had, anything under way.
-func (ps *Set) awake(s *shards.Shard) bool {
+// awake reports whether a shard has, or has lately had, anything under way, and whether that was more than plain writes.
+func (ps *Set) awake(s *shards.Shard) (awake, unsettled bool) {
 	a, state, now := activityOf(s), s.State(), ps.env.Now()
 	if !s.Listed() || !s.Follows() {
 		s.Asleep = true
-		return false
+		return false, false
 	}
-	busy := !s.Ready() || !s.Linked() || s.Head().Position != state.Cut || s.Missing() || s.IntakeBytes() > 0 || s.Unanswered().Work > 0 ||
-		s.Commits > 0 || s.Accusation() != nil || s.Lack != wire.NoReason || !s.Quorum || state.Primary == ps.session.Self() && !s.Leads() ||
-		state.Primary == 0 || len(state.Followers()) > len(state.Members) || state.SplitTo != 0 || state.Absorbs != nil
-	if busy || a.head != state.Cut || a.generation != state.Generation {
-		*a = activity{state.Cut, state.Generation, now + awakeBeats*ps.session.Interval()}
+	until := now + awakeBeats*ps.session.Interval()
+	if !s.Ready() || !s.Linked() || s.Missing() || s.Accusation() != nil || s.Lack != wire.NoReason || !s.Quorum || s.Unanswered().Work > 0 ||
+		state.Primary == 0 || state.Primary == ps.session.Self() && !s.Leads() || a.generation != state.Generation ||
+		len(state.Followers()) > len(state.Members) || state.SplitTo != 0 || state.Absorbs != nil {
+		a.generation, a.unsettledUntil = state.Generation, until
+	} else if s.Head().Position != state.Cut || s.IntakeBytes() > 0 || a.cut != state.Cut {
+		if a.cut, a.writtenUntil = state.Cut, until; s.Cold || s.AwaitsCommit() {
+			a.unsettledUntil = until
+		}
 	}
-	s.Asleep = now >= a.until
-	return !s.Asleep
+	s.Asleep = now >= max(a.writtenUntil, a.unsettledUntil)
+	return !s.Asleep, now < a.unsettledUntil
 }
 
 // Calm reports whether every peer sleeps, so that the node's pulses and reviews are far apart.
-func (ps *Set) Calm() bool { return ps.stride > 1 }
+func (ps *Set) Calm() bool { return ps.calm }
+
+// Light reports whether nothing is amiss, and nothing is under way but a few writes.
+func (ps *Set) Light() bool { return ps.light }
 
 // Stir has a calm node review its shards now.
 func (ps *Set) Stir() {
@@ -61,7 +74,10 @@ func (ps *Set) Stir() {
 
 // Advanced follows any event of a shard. If that has woken it, its other holders hear so at once.
 func (ps *Set) Advanced(s *shards.Shard) {
-	if s.Asleep && ps.awake(s) {
+	if !s.Asleep {
+		return
+	}
+	if awake, _ := ps.awake(s); awake {
 		ps.PulseBy(0)
 	}
 }
@@ -77,18 +93,21 @@ func (ps *Set) Wake() {
 func (ps *Set) Doubt(from wire.Peer, m *wire.Doubt) {
 	now, homeless := ps.env.Now(), slices.Contains(m.Nodes, ps.session.Home())
 	for _, p := range ps.ordered {
-		if !p.Asleep() {
+		if !p.Sparse() {
 			continue
 		}
 		// A node passes a peer's word on too, and just once, if that concerns its own home.
-		if from.IsSealer() && slices.ContainsFunc(m.Nodes, wire.Peer.IsSealer) || homeless && now >= p.doubtedUntil {
+		if from.IsSealer() && slices.ContainsFunc(m.Nodes, wire.Peer.IsSealer) || homeless && now >= ps.homelessUntil {
 			ps.env.Send(p.ID, m)
 		}
-		if homeless || from.IsSealer() && slices.Contains(m.Nodes, p.ID) {
+		if homeless && now >= ps.homelessUntil && p.leads || from.IsSealer() && slices.Contains(m.Nodes, p.ID) {
 			p.doubtedUntil = now + wakeTime
-			p.Rouse(now - wire.AliveSlack)
+			p.Doubt(now - wire.AliveSlack)
 			ps.PulseBy(0)
 		}
+	}
+	if homeless && now >= ps.homelessUntil {
+		ps.homelessUntil = now + wakeTime
 	}
 }
 
@@ -104,16 +123,15 @@ func (ps *Set) amiss(own *wire.Pulse) bool {
 // rest follows a pulse. It puts the next one off if all is calm, and has the home watch a primary whose backups do not.
 func (ps *Set) rest(host Repose) {
 	now := ps.env.Now()
-	if !host.Busy && now >= ps.awakeUntil && !ps.anyAwake && !slices.ContainsFunc(ps.ordered, func(p *Peer) bool { return !p.lulled }) {
-		if ps.stride = calmBeats; host.Dormant {
-			ps.stride = restingBeats
-		}
-		ps.pulseAt = now + time.Duration(ps.stride)*PulseInterval
-		if !host.Dormant {
-			ps.pulseAt = now + untilAlive(ps.env.Wall())
-		}
+	ps.light = ps.light && !host.Busy
+	ps.calm = ps.light && !ps.anyAwake && !slices.ContainsFunc(ps.ordered, func(p *Peer) bool { return !p.lulled })
+	switch soonest := func(p *Peer) bool { return p.owedPulse < ps.pulses+calmBeats }; {
+	case ps.calm && host.Dormant:
+		ps.stride, ps.pulseAt = restingBeats, now+restingBeats*PulseInterval
+	case ps.light && !slices.ContainsFunc(ps.ordered, soonest):
+		ps.stride, ps.pulseAt = calmBeats, now+ps.untilAlive()
 	}
-	switch watched := slices.ContainsFunc(ps.ordered, func(p *Peer) bool { return p.lulled && p.led }); {
+	switch watched := slices.ContainsFunc(ps.ordered, func(p *Peer) bool { return p.led && (p.lulled || p.spared) }); {
 	case watched && ps.watcher == 0:
 		ps.watcher, ps.aliveAt = ps.session.Home(), now
 		ps.TellAlive()
@@ -133,19 +151,22 @@ type Repose struct {
 func (ps *Set) TellAlive() {
 	if now := ps.env.Now(); now >= ps.aliveAt {
 		ps.env.Send(ps.watcher, new(wire.Alive))
-		ps.aliveAt = now + untilAlive(ps.env.Wall())
+		ps.aliveAt = now + ps.untilAlive()
 	}
 }
 
 // untilAlive returns the time to the next multiple of wire.AliveInterval, on which the process's other timers fall too.
-func untilAlive(wall time.Time) time.Duration {
-	return machine.TickInterval + machine.UntilStep(wall.Add(machine.TickInterval), wire.AliveInterval)
+func (ps *Set) untilAlive() time.Duration {
+	return machine.TickInterval + machine.UntilStep(ps.beatTime().Add(machine.TickInterval), wire.AliveInterval)
 }
+
+// beatTime returns the time of day by which the node has its beats.
+func (ps *Set) beatTime() time.Time { return ps.env.Wall().Add(machine.Offset(ps.session.Self())) }
 
 // rouseOthers has the sealers wake this node's backups, since one of them cannot be woken directly.
 // They may have lost sight of this node too, and a failover needs their word.
 func (ps *Set) rouseOthers(p *Peer) {
-	if p.Asleep() && p.led && !p.Broken() {
+	if p.Sparse() && p.led && !p.Broken() {
 		ps.env.Send(ps.session.Home(), &wire.Doubt{Nodes: []wire.Peer{ps.session.Self()}})
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// This file watches the primaries whose backups sleep, and wakes those when one is late (docs/failover.md).
+// This file watches the primaries whose backups get few pulses, and wakes those when one is late (docs/failover.md).
 // It decides nothing: the backups ask the primary themselves, and complain if it does not answer.
 
 const (
@@ -103,7 +103,7 @@ func (h *Home) Watch() wire.Message {
 	return m
 }
 
-// Rouse tells this sealer's nodes which of their peers in quiet shards are doubted.
+// Rouse tells this sealer's nodes which of their peers are doubted.
 func (h *Home) Rouse(doubted []wire.Peer) {
 	if h.ledger == nil {
 		return
@@ -115,11 +115,12 @@ func (h *Home) Rouse(doubted []wire.Peer) {
 			continue
 		}
 		for _, number := range n.Holds {
-			if shard := h.ledger.Shard(number); shard.CutEpoch+1 < h.ledger.Epoch {
-				for _, member := range shard.Members {
-					if list := lists[member]; member != id && h.sessions[member] != nil && (len(list) == 0 || list[len(list)-1] != id) {
-						lists[member] = append(list, id)
-					}
+			// A primary that takes writes has its backups' pulses.
+			shard := h.ledger.Shard(number)
+			for _, member := range shard.Members {
+				list, concerned := lists[member], id == shard.Primary || member == shard.Primary && shard.CutEpoch+1 < h.ledger.Epoch
+				if concerned && member != id && h.sessions[member] != nil && (len(list) == 0 || list[len(list)-1] != id) {
+					lists[member] = append(list, id)
 				}
 			}
 		}
