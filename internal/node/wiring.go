@@ -56,7 +56,7 @@ func (n *Node) connectStorage() {
 	n.memory = space.NewMemory(n.shares, n.shards, n.store, n.termsBudget, n.reads)
 	n.allowance = intake.NewAllowance(n.session.Interval(), n.env.Cores(), n.shares.Batches, n.memory.ShortBytes())
 	n.commits = pipeline.NewCommitter(pipeline.CommitterConfig{
-		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.shares.Batches, Failed: n.storeFailed,
+		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.shares.Batches, Failed: n.storeFailed, Light: n.peers.Light,
 	})
 	n.room = space.NewRoom(space.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Params: n.config.Keys.Manifest().Params, Store: n.store,

@@ -26,7 +26,9 @@ func (j *jobs) Sleep(d time.Duration) { j.sched.Aside(func() { time.Sleep(d) }) 
 
 // Go implements machine.Env.
 func (j *jobs) Go(class machine.Class, work, done func()) {
-	if class != machine.Urgent {
+	if class == machine.Brief {
+		class = machine.Urgent
+	} else if class != machine.Urgent {
 		done = j.spare.lend(done)
 	}
 	j.sched.Go(class, func() {

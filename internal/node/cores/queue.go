@@ -57,6 +57,7 @@ type Queue[T any] struct {
 	// it. So it has a queue and jobs of its own, which share the cores with the others.
 	long        []*shards.Shard
 	runningLong int
+	lastTook    time.Duration // by the newest job
 }
 
 type waitingShard struct {
@@ -161,18 +162,19 @@ func (q *Queue[T]) plan(j *job[T], s *shards.Shard) {
 	}
 }
 
-// A job of under briefWrites is over in about a millisecond. To take a turn and a thread of its own would add a fifth to that.
-const briefWrites = 64
+// A job is taken to be brief if it has under briefWrites, and the last took under briefTime.
+const briefWrites, briefTime = 64, 10 * time.Millisecond
 
 // run starts a job, and counts it in running until it ends.
 func (q *Queue[T]) run(env machine.Env, running *int, j job[T]) {
 	*running++
-	class := machine.Batch
-	if j.writes < briefWrites {
-		class = machine.Urgent
+	class, began := machine.Batch, env.Now()
+	if j.writes < briefWrites && q.lastTook < briefTime {
+		class = machine.Brief
 	}
 	env.Go(class, func() { q.work.Compute(j.tasks) }, func() {
 		*running--
+		q.lastTook = env.Now() - began
 		for i, s := range j.shards {
 			q.release(s)
 			q.work.Finish(j.tasks[i], running == &q.running)

@@ -26,6 +26,8 @@ const (
 	pulseGrace     = 550 * time.Millisecond
 	maxPulseGrace  = 3 * time.Second
 	latenessMemory = 256
+	// An answer that takes under answerTime shows only distance, and no lateness.
+	answerTime = 400 * time.Millisecond
 	// doubtMemory is for how long a peer is not believed after it took a living one for dead.
 	doubtMemory = 10 * time.Minute
 	// maxUnwell is how long a peer that is heard may be stuck, or epochs behind.
@@ -43,7 +45,6 @@ type Peer struct {
 	wellAt       time.Duration // its last healthy pulse, or when it became a peer
 	hearsAt      time.Duration // when its pulses turned Deaf, if they are
 	askedAt      time.Duration // since when it owes a pulse ahead of its next, or zero
-	trip         time.Duration // the part of its time to answer that is no lateness
 	broken       bool          // its connection broke after that pulse
 }
 
@@ -53,11 +54,10 @@ func Meet(now time.Duration) Peer { return Peer{wellAt: now, hearsAt: now} }
 // Hear notes a message of any kind. One that ends a silence shows how patient to be with the peer.
 func (p *Peer) Hear(now time.Duration) {
 	late := now - p.heardAt - p.Pulse.Next
-	if p.Asleep() {
-		late = 0 // Such pulses are not exact.
-	}
-	if p.askedAt != 0 {
-		late = now - p.askedAt - p.trip
+	if p.askedAt != 0 && now-p.askedAt > answerTime {
+		late = now - p.askedAt
+	} else if p.Asleep() || p.askedAt != 0 {
+		late = 0 // A sleeper's pulses are not exact.
 	}
 	if p.Pulse.Boot != 0 && !p.broken && late < maxPulseGrace {
 		if p.lateness = max(p.lateness, late); p.givenUpBy != nil {
@@ -94,7 +94,7 @@ func (p *Peer) Asleep() bool { return p.Pulse.Next > SparsePulses*machine.Beat }
 // Rouse notes that the peer is being told to wake. If it sleeps, it owes a pulse from now on.
 func (p *Peer) Rouse(now time.Duration) {
 	if p.Asleep() && p.askedAt == 0 {
-		p.askedAt, p.trip = max(now, 1), pulseGrace/2
+		p.askedAt = max(now, 1)
 	}
 }
 
@@ -104,7 +104,7 @@ func (p *Peer) Sparse() bool { return p.Pulse.Next > CalmPulses*machine.Beat }
 // Doubt notes that the peer's sign of life to the sealers has been due since the given time. It owes a pulse from then on.
 func (p *Peer) Doubt(since time.Duration) {
 	if p.Sparse() && p.askedAt == 0 {
-		p.askedAt, p.trip = max(since, 1), 0
+		p.askedAt = max(since, 1)
 	}
 }
 

@@ -28,6 +28,10 @@ const (
 
 const lullBytes = 1 << 20
 
+// A light node stores its sealed cuts once in gatherBeats, unless they take gatherBytes. A commit of a
+// few writes costs what one of hundreds does, and the WAL has them meanwhile (journal/quiet-nodes.md).
+const gatherBeats, gatherBytes = 4, 256 << 10
+
 type retired struct {
 	*replica.Retirement
 	shard, child *shards.Shard
@@ -42,6 +46,8 @@ type CommitterConfig struct {
 	Allowance *pace.Allowance
 	// MemoryBytes is the node's memory for batches.
 	MemoryBytes int64
+	// Light, unless nil, reports whether the node has few writes and no trouble.
+	Light func() bool
 	// Failed is told of a commit that failed. That is tried again.
 	Failed func(error)
 }
@@ -57,6 +63,7 @@ type Committer struct {
 	allowance   *pace.Allowance
 	memoryBytes int64
 	failed      func(error)
+	light       func() bool
 	tidier      tidier
 
 	queue, committing []retired
@@ -81,7 +88,7 @@ func NewCommitter(c CommitterConfig) *Committer {
 	l := c.Log
 	return &Committer{
 		env: l.env, session: l.session, shards: l.shards, store: l.store, log: l, recovery: c.Recovery,
-		allowance: c.Allowance, memoryBytes: c.MemoryBytes, failed: c.Failed, tidier: tidier{env: l.env, store: l.store},
+		allowance: c.Allowance, memoryBytes: c.MemoryBytes, failed: c.Failed, light: c.Light, tidier: tidier{env: l.env, store: l.store},
 	}
 }
 
@@ -193,9 +200,20 @@ func (c *Committer) Start() {
 	}
 }
 
+// gathers reports whether the queue is to wait for more. Nodes take different beats, since they may share a disk.
+func (c *Committer) gathers() bool {
+	if c.light == nil || !c.light() || c.bytes >= gatherBytes || c.halfBytes > 0 || c.awaited > 0 {
+		return false
+	}
+	turn := func(epoch uint64) uint64 {
+		return (c.session.BeatOf(epoch) + uint64(c.session.Self().Number())) / gatherBeats
+	}
+	return c.env.Now()-c.queue[0].at < gatherBeats*c.session.Interval() && turn(min(c.queue[0].Mark.Epoch, c.session.Epoch())) == turn(c.session.Epoch())
+}
+
 // commit stores what is queued.
 func (c *Committer) commit() {
-	if c.running || len(c.queue) == 0 || c.env.Now() < c.retryAt || c.bytes < lullBytes && c.env.Now() < c.lullAt {
+	if c.running || len(c.queue) == 0 || c.env.Now() < c.retryAt || c.bytes < lullBytes && c.env.Now() < c.lullAt || c.gathers() {
 		return
 	}
 	queue := c.queue

@@ -23,8 +23,8 @@ func (u *Upkeep) Age() {
 	turn := func(place int) bool {
 		return (uint64(place/pruneShards+u.session.Self().Number())+u.session.Epoch())%pruneEpochs == 0
 	}
-	// A commit is followed by this anyway, and a dormant node has only what the passing of the window leaves.
-	if !u.commits.Queued() && (!u.log.Dormant() || turn(0) || u.room.Lack() != wire.NoReason) || u.room.Full() {
+	// A commit is followed by this anyway, and a light node has otherwise only what the passing of the window leaves.
+	if !u.commits.Queued() && (!u.peers.Light() || turn(0)) || u.room.Full() {
 		u.commits.Tidy()
 	}
 	oldest := u.session.WindowStart()

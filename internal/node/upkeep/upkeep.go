@@ -25,10 +25,7 @@ type Commits interface {
 }
 
 // A Log is told of each deletion first. See pipeline.Log.
-type Log interface {
-	AddDropped(numbers []uint32)
-	Dormant() bool
-}
+type Log interface{ AddDropped(numbers []uint32) }
 
 // Room says what the node is short of. See space.Room.
 type Room interface {

@@ -24,7 +24,6 @@ func (r *rig) Deletable(*shards.Shard) bool { return !r.inUse }
 func (*rig) Withdraw(*shards.Shard)         {}
 func (*rig) Queued() bool                   { return false }
 func (*rig) Tidy()                          {}
-func (*rig) Dormant() bool                  { return false }
 func (r *rig) AddDropped(numbers []uint32)  { r.dropped = append(r.dropped, numbers...) }
 
 func newRig(t *testing.T) *rig {

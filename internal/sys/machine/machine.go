@@ -54,6 +54,9 @@ const (
 	Upkeep
 	// Classes is how many there are.
 	Classes
+	// Brief jobs are Batch ones of under a millisecond or so. A real process runs them as it does
+	// Urgent ones, since a turn and a thread of their own would add a fifth to their cost.
+	Brief
 )
 
 // ClassFor returns the class of a job that goes through so many bytes of writes.

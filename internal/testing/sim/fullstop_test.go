@@ -38,6 +38,7 @@ func TestALostSpillIsMadeUpForWithoutSealers(t *testing.T) {
 	for range 3 {
 		c.put(keys(0, keyCount)...)
 	}
+	c.seals(4) // A light node's store gets them by then.
 	epoch := c.restEpoch()
 	c.harm(p).stop()
 	c.memoryBytes /= 64 // So the start has to spill.

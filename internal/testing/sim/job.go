@@ -30,6 +30,9 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	if b.ended.Load() {
 		return
 	}
+	if class == machine.Brief {
+		class = machine.Batch
+	}
 	w := b.world
 	w.After(w.UpTo(b.JobTime), func() {
 		b.loop(func() {
