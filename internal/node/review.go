@@ -48,6 +48,7 @@ func (n *Node) review() {
 	n.run(n.recovery.AskMissed())
 	n.session.Report().Complaints = nil
 	n.peers.Review()
+	n.reads.PeersAgree(n.peers.Agree())
 	n.queue.Review()
 	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
 	n.links.Review()

@@ -47,16 +47,27 @@ type clusterMeter struct {
 
 type clusterView struct {
 	*wire.Status
-	at time.Time
+	at   time.Time
+	took time.Duration
 }
+
+// A view serves for statusReuse times as long as it took to get, up to maxStatusAge. With thousands
+// of nodes, a few scrapers would otherwise keep the leader making them.
+const statusReuse, maxStatusAge = 50, 10 * time.Second
 
 func (m *clusterMeter) metrics() []api.Metric {
 	select {
 	case <-time.After(statusWait):
 	case <-m.asking.DoChan("", func() (any, error) {
+		began := time.Now()
+		if last := m.last.Load(); last != nil && began.Sub(last.at) < min(statusReuse*last.took, maxStatusAge) {
+			return nil, nil
+		}
 		status, err := m.ask()
 		if err == nil {
-			m.last.Store(&clusterView{status, time.Now()})
+			// A distant or stalled leader takes long over a small status too.
+			took := min(time.Since(began), time.Duration(len(status.Nodes)+len(status.Shards))*10*time.Microsecond)
+			m.last.Store(&clusterView{status, time.Now(), took})
 		}
 		return nil, err
 	}):

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file lets nodes pass notices on to one that has started while no sealer is up. A root binds only each
@@ -47,10 +48,15 @@ func (n *Notice) Signed() *Notice {
 	}
 }
 
+var digestBuffers spare.List[[]byte]
+
 func (n *Notice) digest() Hash {
 	signed := n.Signed()
 	signed.SignedRoot, signed.Signature = nil, nil // The root has signatures of its own.
-	return sha256.Sum256(codec.Append(nil, signed))
+	buffer := digestBuffers.Get()
+	defer digestBuffers.Put(buffer)
+	*buffer = codec.Append((*buffer)[:0], signed)
+	return sha256.Sum256(*buffer)
 }
 
 // SignNotices gives some notices of the registry with the given origin one signature.

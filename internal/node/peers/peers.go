@@ -176,6 +176,19 @@ func (ps *Set) Proves(id wire.Peer, shard uint32) bool {
 	return ps.Able(id, shard) && !Lists(ps.byID[id].Pulse.Unchecked, shard)
 }
 
+// Agree reports whether most of the peers are heard, if there are any, and none has named a later epoch than this node has.
+func (ps *Set) Agree() bool {
+	heard := 0
+	for _, p := range ps.ordered {
+		if p.Pulse.Epoch > ps.session.Epoch() {
+			return false
+		} else if p.Heard(ps.env.Now()) {
+			heard++
+		}
+	}
+	return 2*heard >= len(ps.ordered)
+}
+
 // ReviewDue reports whether some peer may have begun to fail since the last Review.
 func (ps *Set) ReviewDue() bool { return ps.env.Now() >= ps.reviewAt }
 

@@ -22,8 +22,9 @@ const (
 	// it passes to a publisher, and this node's.
 	namedWait = 500 * time.Millisecond
 	// waitMargin is what a wait for a minimum epoch adds to the epoch interval.
-	waitMargin      = time.Second
-	refreshInterval = time.Second
+	waitMargin       = time.Second
+	refreshInterval  = time.Second
+	askingGapPerNode = 2 * time.Millisecond
 )
 
 // lagEpochs returns the epochs of maxLagBeats, or more if beats are very short.
@@ -55,8 +56,22 @@ func (s *Service) NeedsRefresh() bool {
 	if !s.overdue(s.view.Load()) {
 		return false
 	}
-	last := s.refreshed.Load()
-	return last == nil || s.cfg.Now().Sub(*last) > refreshInterval
+	last, gap := s.refreshed.Load(), refreshInterval
+	if v := s.view.Load(); s.peersAgree.Load() && !v.hearsay {
+		// Roots are probably late for all, and questions would make them later. Each node has its own moment for the first.
+		if gap = s.askingGap(); last == nil || last.Before(v.published) {
+			return s.cfg.Now().Sub(v.published) > time.Duration(s.cfg.Self.Number())*askingGapPerNode
+		}
+	}
+	return last == nil || s.cfg.Now().Sub(*last) > gap
+}
+
+// PeersAgree says whether the node hears its peers, and none of them has a later epoch than it does.
+func (s *Service) PeersAgree(agree bool) { s.peersAgree.Store(agree) }
+
+// askingGap is the time between two questions of a node, such that all together ask one in each askingGapPerNode.
+func (s *Service) askingGap() time.Duration {
+	return max(refreshInterval, time.Duration(s.nodeCount())*askingGapPerNode)
 }
 
 // Refresh asks a sealer for the newest epoch, to learn whether this node is

@@ -487,3 +487,42 @@ func TestMapFollowsSplits(t *testing.T) {
 		t.Errorf("after a grant: got the primary %v, want node 3", got)
 	}
 }
+
+func TestWhileRootsAreLateForAllANodeOfManySeldomAsksForTheNewest(t *testing.T) {
+	for agree, want := range map[bool]int{true: 3, false: 50} {
+		c := readstest.New(t, readstest.Options{Nodes: 1})
+		n, asked := c.Nodes[0], 0
+		for i := 2; i <= 20_000; i++ {
+			c.AddPeer(wire.PeerInfo{ID: wire.Node(i)})
+		}
+		c.Seal()
+		n.Reads.KeepMap()
+		n.Reads.PeersAgree(agree)
+		c.Wait(3 * c.Settings.EpochInterval)
+		for range 50 {
+			if c.Wait(2 * time.Second); n.Reads.NeedsRefresh() {
+				n.Reads.Refresh()
+				asked++
+			}
+		}
+		if asked != want {
+			t.Errorf("with peers that agree: %v, it asked %d times in 100 s, want %d", agree, asked, want)
+		}
+	}
+}
+
+func TestTilesBeyondTheLogCostTheSealersLittle(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1, Starts: []string{""}})
+	n, width := c.Nodes[0], int(c.Seal())+1
+	var readers sync.WaitGroup
+	for range 100 {
+		readers.Go(func() {
+			if _, err := n.Reads.Tile(tileAt(0, 0, width+9)); err == nil {
+				t.Error("a tile beyond the log was served")
+			}
+		})
+	}
+	if readers.Wait(); n.Reads.Counts().SealerRequests > 16 {
+		t.Errorf("the sealers were asked %d times", n.Reads.Counts().SealerRequests)
+	}
+}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -94,20 +95,22 @@ type Service struct {
 	lastConsistency        atomic.Pointer[consistency]
 	refreshed, silentUntil atomic.Pointer[time.Time]
 
-	tail      *rootlog.Tail
-	past      *past
-	directory directory
-	archives  archiveList
-	lines     lines
-	large     largePages
-	heat      heat
-	openings  slotCache[opening]
-	uppers    slotCache[page.UpperNodes]
-	pages     *lru[scheme.Scalar, *keptPage] // by digest
-	oldCuts   *lru[cutName, *cut]
-	oldRoots  *lru[uint64, *Root]
-	listed    listing
-	fetched   fetchedCuts
+	peersAgree atomic.Bool
+	beyond     *rate.Limiter // of the questions about tiles that the node's log lacks
+	tail       *rootlog.Tail
+	past       *past
+	directory  directory
+	archives   archiveList
+	lines      lines
+	large      largePages
+	heat       heat
+	openings   slotCache[opening]
+	uppers     slotCache[page.UpperNodes]
+	pages      *lru[scheme.Scalar, *keptPage] // by digest
+	oldCuts    *lru[cutName, *cut]
+	oldRoots   *lru[uint64, *Root]
+	listed     listing
+	fetched    fetchedCuts
 
 	provenBefore uint64 // the proofs as of the last Publish
 
@@ -141,6 +144,7 @@ func New(cfg Config) (*Service, error) {
 		cfg: cfg, params: key.Params(), checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		lagEpochs: lagEpochs(&cfg.Settings),
 		tail:      rootlog.NewTail(tailEpochs),
+		beyond:    rate.NewLimiter(rate.Every(refreshInterval), beyondBurst),
 		past:      newPast(),
 		lines:     newLines(cfg.Cores, cfg.MemoryBytes),
 		large:     largePages{limitBytes: cfg.MemoryBytes, room: semaphore.NewWeighted(cfg.MemoryBytes)},

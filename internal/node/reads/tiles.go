@@ -1,10 +1,12 @@
 package reads
 
 import (
+	"context"
 	"math"
 
 	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/time/rate"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -38,10 +40,25 @@ func (s *Service) StepsBack() (*wire.StepsBack, error) {
 	return ask[*wire.StepsBack](s, &wire.StepsBackRequest{})
 }
 
+// A node asks about beyondBurst tiles beyond its own log at once, and then about one in each askingGap.
+const beyondBurst = 16
+
+func (s *Service) mayAskBeyond() bool {
+	now := s.cfg.Now()
+	s.beyond.SetLimitAt(now, rate.Every(s.askingGap()))
+	return s.beyond.AllowN(now, 1)
+}
+
 // Tile returns a tile of the root log, from the disk or else from a sealer. Either is checked against a signed root.
 func (s *Service) Tile(tile tlog.Tile) ([]byte, error) {
 	request, epoch := &wire.TileRequest{Tile: tile}, s.Newest().Epoch
 	if !request.Within(epoch+1) && request.Within(math.MaxUint64) {
+		if !s.mayAskBeyond() {
+			if epoch = s.waitFor(context.Background(), epoch+1, namedWait).epoch; request.Within(epoch + 1) {
+				return s.Tile(tile)
+			}
+			return nil, httpwire.Errorf(httpwire.Unavailable, "this node's root log has no such tile, and it has asked the sealers of too many")
+		}
 		// The checkpoint may be another node's, and only a sealer can say that the log is not that long.
 		newest, err := s.askRoot(wire.NoEpoch)
 		if err != nil {

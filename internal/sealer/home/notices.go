@@ -18,10 +18,29 @@ import (
 func (h *Home) Show(e *view.Epoch) {
 	assert.That(e.SignedRoot != nil, "nodes hear only of epochs that a majority has signed (R4)")
 	h.shown = e
+	// Those that have writes to answer hear first, and those to which the epoch changes nothing last.
+	var ranks [3][]*nodeSession
 	for _, g := range h.sessionList {
+		rank := len(ranks) - 1
+		if n := e.State.Node(g.node); n != nil {
+			for _, number := range n.Holds {
+				if shard := e.Shards[number]; shard.CutEpoch == e.State.Epoch && shard.Primary == g.node {
+					rank = 0
+					break
+				} else if shard.CutEpoch == e.State.Epoch {
+					rank = 1
+				}
+			}
+		}
+		ranks[rank] = append(ranks[rank], g)
+	}
+	for _, g := range slices.Concat(ranks[:]...) {
 		h.markDue(g)
 	}
 }
+
+// noticesAtOnce bounds how long the first notices wait for the last, and how long sending them holds up the loop.
+const noticesAtOnce = 512
 
 // Due reports whether Notify has anything to start.
 func (h *Home) Due() bool { return !h.notifying && len(h.due) > 0 }
@@ -45,7 +64,7 @@ func (h *Home) owes(g *nodeSession) bool {
 	return n != nil && n.Boot == g.boot && n.BootEpoch < h.shown.State.Epoch
 }
 
-// Notify sends the shown epoch to the nodes that are due.
+// Notify sends the shown epoch to some of the nodes that are due.
 func (h *Home) Notify() {
 	if !h.Due() {
 		return
@@ -53,14 +72,15 @@ func (h *Home) Notify() {
 	e := h.shown
 	var nodes []*ledger.Node
 	var revocations []uint64
-	for _, g := range h.due {
+	some := h.due[:min(len(h.due), noticesAtOnce)]
+	for _, g := range some {
 		if g.due = false; h.owes(g) && !h.sendsRevoked(g, e.State.Revoked) {
 			g.next, g.notified = e.State.Epoch+1, h.env.Now()
 			nodes = append(nodes, e.State.Node(g.node))
 			revocations = append(revocations, min(g.revocations, uint64(len(e.State.Revoked))))
 		}
 	}
-	h.due, h.notifying = nil, true
+	h.due, h.notifying = h.due[len(some):], true
 	out := make([]*wire.Notice, len(nodes))
 	h.env.Go(machine.Urgent, func() {
 		var wanted []uint32
