@@ -100,8 +100,8 @@ func (l *loop) take(spare []func()) (running []func()) {
 // fell due, a crowd aside, so that a late loop does not take its own backlog for a
 // peer's silence.
 func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Duration) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	timer := newAlarm()
+	defer timer.close()
 	sleeper, _ := m.(machine.Sleeper)
 	var (
 		running          []func()
@@ -113,7 +113,9 @@ func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Durat
 		select {
 		case <-ctx.Done():
 			return
-		case <-timer.C:
+		case <-timer.short.C:
+			tick = true
+		case <-timer.rings:
 			tick = true
 		case <-l.wake:
 		}
@@ -135,7 +137,7 @@ func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Durat
 		}
 		if tick || due != setFor {
 			setFor, expected = due, max(due, now())
-			timer.Reset(due - now())
+			timer.set(due - now())
 		}
 	}
 }
