@@ -70,11 +70,11 @@ kernel() {
 
 round=0
 for rate; do
-	load=
+	load='' round=$((round + 1))
 	echo '{}' >"$work/report"
 	if [ "$rate" != 0 ]; then
 		# shellcheck disable=SC2086
-		bench --round $((++round)) --rate "$rate" --duration $((SETTLE + SPAN + 2))s $BENCH_FLAGS >"$work/report" &
+		bench --round $round --rate "$rate" --duration $((SETTLE + SPAN + 2))s $BENCH_FLAGS >"$work/report" &
 		load=$!
 	fi
 	sleep "$SETTLE"
