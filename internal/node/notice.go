@@ -77,6 +77,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.upkeep.Age()
 	n.appeals.ForgetRates()
 	n.appeals.Sealed()
+	n.appeals.Review() // What they pass on is then in time for the round.
 	n.terms.Warm()
 	n.peers.Stir()
 }
