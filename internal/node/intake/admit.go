@@ -57,7 +57,8 @@ func (in *Intake) admit(w *wire.Write, t replica.Ticket, busy wire.Reason, again
 	}
 	s := in.shards.Route(w.Key)
 	if in.isAppeal(s, t) {
-		return in.appealed(Appeal{Shard: s, Part: w.AsPart(), Ticket: t, Busy: busy})
+		return in.isAhead(w.ID, busy) && in.waitsForEpoch(readmission{ticket: t, write: w, again: again}, w.ID, w.Size()) ||
+			in.appealed(Appeal{Shard: s, Part: w.AsPart(), Ticket: t, Busy: busy})
 	}
 	if in.refuses(s, w.ID, !w.Delete, t, busy) {
 		return false
@@ -90,6 +91,11 @@ func (in *Intake) refuses(s *shards.Shard, id wire.RequestID, puts bool, t repli
 		refuse(t, reason)
 	}
 	return reason != wire.NoReason
+}
+
+// isAhead reports whether an appeal is to wait, because its publisher has heard of an epoch just before this node.
+func (in *Intake) isAhead(id wire.RequestID, busy wire.Reason) bool {
+	return busy == wire.NoReason && id.Epoch == in.session.Epoch()+1
 }
 
 // waitsForEpoch counts a write or a part in, and reports whether it has to wait for its id's epoch. A retry is
@@ -161,7 +167,9 @@ func (in *Intake) admitPart(p *replica.Part, busy wire.Reason, again bool) {
 		busy = cmp.Or(in.tooWide(p.Txn), busy)
 	}
 	if in.isAppeal(s, p.Ticket) {
-		in.appealed(Appeal{Shard: s, Part: p.Txn, Ticket: p.Ticket, Offered: true, Busy: busy})
+		if !in.isAhead(p.Txn.ID, busy) || !in.waitsForEpoch(readmission{part: p, again: again}, p.Txn.ID, size) {
+			in.appealed(Appeal{Shard: s, Part: p.Txn, Ticket: p.Ticket, Offered: true, Busy: busy})
+		}
 		return
 	}
 	if in.refuses(s, p.Txn.ID, HasPut(p.Txn), p.Ticket, busy) || in.waitsForEpoch(readmission{part: p, again: again}, p.Txn.ID, size) {
