@@ -11,8 +11,8 @@ import (
 // pass does everything that the events since the last one made possible.
 func (n *Node) pass() {
 	n.advanceTouched()
-	n.sendToPeers()
 	n.startJobs()
+	n.sendToPeers()
 	n.run(n.recovery.Start())
 	n.session.Send(n.log.Slow())
 	n.releaseAnswers()
@@ -78,7 +78,12 @@ func (n *Node) retire(s *shards.Shard) {
 }
 
 func (n *Node) sendToPeers() {
+	// A light node's batches wait for their terms, so that both wake the backup once. None is attested before it has left.
+	waits := n.peers.Light() && n.queue.Brief() && len(n.session.Report().Attestations) == 0
 	for _, p := range n.peers.All() {
+		if waits && n.links.Brief(p) {
+			continue
+		}
 		n.links.Flush(p)
 		n.aids.Flush(p)
 		n.terms.Flush(p)
@@ -87,7 +92,9 @@ func (n *Node) sendToPeers() {
 
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
-	n.signatures.Start()
+	if !n.schedule.Keeps(n.peers.Light() && n.signatures.Patient()) {
+		n.signatures.Start()
+	}
 	n.log.Start()
 	n.queue.Start(n.schedule.Phase())
 	n.allowance.Speed.Running(n.queue.Running(), n.env.Now())

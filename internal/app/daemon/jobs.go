@@ -6,6 +6,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/sched"
+	"github.com/shardroot/shardroot/internal/sys/workers"
 )
 
 // jobs runs a Machine's work off its loop.
@@ -26,16 +27,17 @@ func (j *jobs) Sleep(d time.Duration) { j.sched.Aside(func() { time.Sleep(d) }) 
 
 // Go implements machine.Env.
 func (j *jobs) Go(class machine.Class, work, done func()) {
-	if class == machine.Brief {
-		class = machine.Urgent
-	} else if class != machine.Urgent {
-		done = j.spare.lend(done)
-	}
-	j.sched.Go(class, func() {
+	job := func() {
 		if work(); done != nil {
 			j.post(done)
 		}
-	})
+	}
+	if class == machine.Urgent || class == machine.Brief {
+		workers.Go(job)
+		return
+	}
+	done = j.spare.lend(done)
+	j.sched.Go(class, job)
 }
 
 // Do implements machine.Env.

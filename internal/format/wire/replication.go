@@ -118,6 +118,8 @@ type Replicate struct {
 	Batches []ProvenBatch
 	Resends []Resend
 	Refunds []Refund
+	// Patient says that its batches are few and early, so that a backup may keep them for a moment, to do them with others.
+	Patient bool
 }
 
 // Walk implements codec.Walker.
@@ -132,6 +134,7 @@ func (r *Replicate) Walk(c *codec.C) {
 	})
 	codec.List(c, &r.Resends)
 	codec.List(c, &r.Refunds)
+	c.Bool(&r.Patient)
 }
 
 // IsHeartbeat implements Heartbeat. Batches stay in order.

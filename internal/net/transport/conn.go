@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/spare"
+	"github.com/shardroot/shardroot/internal/sys/workers"
 )
 
 const (
@@ -166,7 +167,7 @@ func (c *conn) expect(due bool) {
 func (c *conn) startWriter() {
 	if c.socket != nil && !c.writing && c.ctx.Err() == nil {
 		c.writing = true
-		go c.write()
+		workers.Go(c.write)
 	}
 }
 

@@ -6,6 +6,9 @@ import "sync"
 // under half the time, and the loop is woken once for all of them.
 const lobbyWrites = 64
 
+// crowdArrivals between two ticks make a crowd. Fewer would save less than the ticks cost that they then need.
+const crowdArrivals = 6
+
 // crowdedTicks outlasts a few ticks in quick succession, between which little can come.
 const crowdedTicks = 4
 
@@ -37,7 +40,7 @@ func (l *lobby) enter(r *request) (company []*request) {
 func (l *lobby) tick() (company []*request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if company, l.crowded = l.requests, max(0, l.crowded-1); l.arrivals > 1 {
+	if company, l.crowded = l.requests, max(0, l.crowded-1); l.arrivals >= crowdArrivals {
 		l.crowded = crowdedTicks
 	}
 	l.requests, l.writes, l.bytes, l.arrivals = nil, 0, 0, 0

@@ -39,7 +39,8 @@ type Arrival struct {
 	Batch *replica.Batch
 	Err   error // why there is no batch
 	// Rated has who made each of its requests, if any of them has a rate.
-	Rated []*signing.Publisher
+	Rated   []*signing.Publisher
+	Patient bool // as in wire.Replicate
 }
 
 // Signatures is the stage that parses and checks the batches of other nodes. One job
@@ -157,6 +158,11 @@ func screenLeaves[T any, L leaf[T]](
 func (c *Signatures) Add(a Arrival) {
 	c.waiting = append(c.waiting, a)
 	c.bytes += int64(len(a.Raw))
+}
+
+// Patient reports whether some batches wait, and all may wait for more.
+func (c *Signatures) Patient() bool {
+	return len(c.waiting) > 0 && c.bytes < checkBytesPerCore && !slices.ContainsFunc(c.waiting, func(a Arrival) bool { return !a.Patient })
 }
 
 // Start checks what has gathered, unless a check is under way.

@@ -162,6 +162,17 @@ func (r *Rounds[S]) RestsUntil() time.Duration {
 // AnswerBy returns until when the answers of the last seal may wait.
 func (r *Rounds[S]) AnswerBy() time.Duration { return r.pointAt + r.percent(answerPercent) }
 
+// A light backup does the batches that it has kept at a time of its own, from companyPercent of a gap to companySpread later.
+const companyPercent, companySpread = 45, 25
+
+// CompanyBy returns that time in the present gap.
+func (r *Rounds[S]) CompanyBy(now time.Duration) time.Duration {
+	return now - max(0, now-r.pointAt)%r.gap + r.percent(companyPercent) + time.Duration(r.place*float64(r.percent(companySpread)))
+}
+
+// Plain reports whether the round is of a few plain writes.
+func (r *Rounds[S]) Plain() bool { return !r.parts && r.spread == 0 }
+
 // Idle reports whether nothing waits for a round.
 func (r *Rounds[S]) Idle() bool { return len(r.queue) == 0 && !r.parts }
 

@@ -67,7 +67,7 @@ func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
 		p.led, p.leads, p.Draft = now < p.reliesUntil, false, new(own)
 		p.needed = amiss || p.led || now < p.doubtedUntil
 	}
-	ps.anyAwake, ps.light = false, !amiss && own.BusyPercent < workingPercent
+	ps.anyAwake, ps.light = false, !amiss
 	for _, s := range ps.shards.All() {
 		if !s.Listed() {
 			continue

@@ -123,12 +123,11 @@ func (ps *Set) amiss(own *wire.Pulse) bool {
 // rest follows a pulse. It puts the next one off if all is calm, and has the home watch a primary whose backups do not.
 func (ps *Set) rest(host Repose) {
 	now := ps.env.Now()
-	ps.light = ps.light && !host.Busy
-	ps.calm = ps.light && !ps.anyAwake && !slices.ContainsFunc(ps.ordered, func(p *Peer) bool { return !p.lulled })
+	ps.calm = ps.light && !host.Busy && !ps.anyAwake && !slices.ContainsFunc(ps.ordered, func(p *Peer) bool { return !p.lulled })
 	switch soonest := func(p *Peer) bool { return p.owedPulse < ps.pulses+calmBeats }; {
 	case ps.calm && host.Dormant:
 		ps.stride, ps.pulseAt = restingBeats, now+restingBeats*PulseInterval
-	case ps.light && !slices.ContainsFunc(ps.ordered, soonest):
+	case ps.light && !host.Busy && !slices.ContainsFunc(ps.ordered, soonest):
 		ps.stride, ps.pulseAt = calmBeats, now+ps.untilAlive()
 	}
 	switch watched := slices.ContainsFunc(ps.ordered, func(p *Peer) bool { return p.led && (p.lulled || p.spared) }); {

@@ -43,20 +43,22 @@ type Config struct {
 	// UnstoredBytes returns the size of the sealed batches that wait for the store.
 	UnstoredBytes           func() int64
 	SlowDisk, ShortOfMemory func() bool
+	// Patient, unless nil, returns wire.Replicate.Patient for the batches that leave now.
+	Patient func() bool
 }
 
 // Links has what is on its way between a node and each of its peers.
 type Links struct {
-	env                     machine.Env
-	session                 *session.Session
-	shards                  *shards.Table
-	peers                   *peers.Set
-	allowance               *pace.Allowance
-	room                    Room
-	check                   func(intake.Arrival)
-	promise                 func(*peers.Peer, *shards.Shard, *replica.Batch) wire.Promise
-	shed, unstoredBytes     func() int64
-	slowDisk, shortOfMemory func() bool
+	env                              machine.Env
+	session                          *session.Session
+	shards                           *shards.Table
+	peers                            *peers.Set
+	allowance                        *pace.Allowance
+	room                             Room
+	check                            func(intake.Arrival)
+	promise                          func(*peers.Peer, *shards.Shard, *replica.Batch) wire.Promise
+	shed, unstoredBytes              func() int64
+	slowDisk, shortOfMemory, patient func() bool
 
 	debtsAt time.Duration // the last review of the peers' debts
 }
@@ -78,7 +80,7 @@ var linkTo = peers.NewLocal[link]()
 func New(c Config) *Links {
 	return &Links{
 		env: c.Env, session: c.Session, shards: c.Shards, peers: c.Peers, allowance: c.Allowance, room: c.Room, check: c.Check,
-		promise: c.Promise, shed: c.Shed, unstoredBytes: c.UnstoredBytes, slowDisk: c.SlowDisk, shortOfMemory: c.ShortOfMemory,
+		promise: c.Promise, shed: c.Shed, unstoredBytes: c.UnstoredBytes, slowDisk: c.SlowDisk, shortOfMemory: c.ShortOfMemory, patient: c.Patient,
 	}
 }
 
@@ -97,7 +99,7 @@ func (ls *Links) Receive(from wire.Peer, m *wire.Replicate) {
 		b := &m.Batches[i]
 		ls.allowance.HeldBytes += int64(len(b.Raw))
 		linkTo(p).unchecked++
-		ls.check(intake.Arrival{ProvenBatch: *b, From: p, Epoch: m.Epoch})
+		ls.check(intake.Arrival{ProvenBatch: *b, From: p, Epoch: m.Epoch, Patient: m.Patient})
 	}
 	ls.onRefunds(p, m.Refunds)
 	for _, r := range m.Resends {
@@ -178,6 +180,14 @@ func (ls *Links) sendBatch(p *peers.Peer, s *shards.Shard, batch *replica.Batch)
 	}
 }
 
+// Brief reports whether all that has gathered for p is a few small batches.
+func (*Links) Brief(p *peers.Peer) bool {
+	l := linkTo(p)
+	return p.Draft == nil && len(l.out.Resends) == 0 && l.outSize < briefBytes
+}
+
+const briefBytes = 32 << 10
+
 // Flush sends p what has gathered for it, with any pulse that has been drafted.
 func (ls *Links) Flush(p *peers.Peer) {
 	l := linkTo(p)
@@ -186,7 +196,7 @@ func (ls *Links) Flush(p *peers.Peer) {
 	ls.attachRefunds(l, leaving)
 	if m := l.out; leaving || len(m.Refunds) > 0 {
 		l.out, l.outSize = wire.Replicate{}, 0
-		m.Epoch = ls.session.Epoch()
+		m.Epoch, m.Patient = ls.session.Epoch(), len(m.Batches) > 0 && ls.patient != nil && ls.patient()
 		ls.env.Send(p.ID, &m)
 	}
 }

@@ -32,7 +32,9 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 		}
 		placeOf(s).expectedSeq = 0
 	}
-	sc.lateBatches += uint64(missed)
+	if sc.lateBatches += uint64(missed); missed > 0 {
+		sc.company.impatientTo = sc.env.Now() + impatientGaps*sc.session.Settings().SealGap()
+	}
 	sc.sealedAt = sc.env.Now() - age
 	sc.rhythm.sealed(m.Interim, age)
 	sc.rounds.Sealed(sc.sealedAt, sc.env.Now())
@@ -45,9 +47,9 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 // An idle node is not woken for its rounds. The first write then finds one overdue.
 func (sc *Schedule) Due() time.Duration {
 	if sc.rounds.Idle() && !sc.reshaping {
-		return sc.rescue.due()
+		return min(sc.rescue.due(), sc.company.due())
 	}
-	return min(sc.rescue.due(), sc.rounds.Due())
+	return min(sc.rescue.due(), sc.company.due(), sc.rounds.Due())
 }
 
 // Tick has the next pass close the shards whose time has come.
@@ -130,7 +132,7 @@ func (sc *Schedule) CloseBatches(s *shards.Shard) {
 	if partWork, now := sc.parts.Next(s, p.due); now {
 		before, batch := s.Head(), s.Close(partWork)
 		if closed = batch != nil; closed {
-			sc.batches++
+			sc.batches, sc.closed = sc.batches+1, true
 			sc.rhythm.closedAt = cmp.Or(sc.rhythm.closedAt, sc.env.Now())
 			sc.reshapes.Sample(s, before.Version, batch)
 			sc.parts.Closed(s, batch)

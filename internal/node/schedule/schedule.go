@@ -68,6 +68,8 @@ type Schedule struct {
 	sealedAt             time.Duration
 	rhythm               rhythm
 	rescue               rescue
+	company              company
+	closed               bool // some batch, since the last call of Keeps
 	restsUntil, answerBy atomic.Int64
 	batches, lateBatches uint64
 }
