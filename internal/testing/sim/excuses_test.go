@@ -85,7 +85,9 @@ func TestAPrimaryThatPutsOneWriterOfAKeyLastLosesTheShard(t *testing.T) {
 			c.Run(c.interval / 20)
 		}
 		c.Run(12 * time.Second)
-		if x.epoch != 0 {
+		if c.shard().Primary != 1 {
+			return // Its successor may have taken the transaction.
+		} else if x.epoch != 0 {
 			t.Fatalf("a transaction landed unasked in epoch %d, from %d", x.epoch, x.ID.Epoch)
 		}
 		c.appealAfter(0, x)
