@@ -3,15 +3,18 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
-// This file is about shards that sleep, and nodes that are dormant.
+// This file is about shards that sleep, and nodes that are dormant or have few writes.
 
 // asleep returns a cluster that has had no write for long.
 func asleep(t *testing.T, l layout) *cluster {
@@ -41,7 +44,7 @@ func TestAnIdleNodeSendsTicksAndSyncsLittle(t *testing.T) {
 		return nil
 	}
 	c.Run(seconds * time.Second)
-	if toPeers > seconds/2 || toSealers > 3*seconds || p.Ticks > 4*seconds || syncs > seconds/10 {
+	if toPeers > seconds/2 || toSealers > 3*seconds || p.Ticks > 3*seconds || syncs > seconds/10 {
 		t.Errorf("in %d s, %v sent %d messages to peers and %d to sealers, and had %d ticks and %d syncs", seconds, p.ID, toPeers, toSealers, p.Ticks, syncs)
 	}
 }
@@ -144,4 +147,74 @@ func keyOf(s *ledger.Shard) []byte { return append(slices.Clone(s.Lo), '!') }
 
 func (c *cluster) keeps(id wire.Peer) bool {
 	return slices.Contains(c.leadingSealer().sealer().State().Committee.All(), id)
+}
+
+// lightlyLoaded returns a cluster that has had a few writes to each shard in every epoch, and a node in it with four backups.
+func lightlyLoaded(t *testing.T) (*cluster, *process) {
+	l := fiveByFive
+	l.nodes, l.shards, l.sealers = 6, 8, 3
+	l.planner = func(*cluster) sealer.Planner {
+		return plannerFunc(func(s *ledger.State, _ *health.Tracker) []ledger.Change {
+			if shard := s.Shard(4); shard.Primary != 0 && shard.Members[0] != 1 {
+				return []ledger.Change{{Kind: ledger.Prefer, Shard: 4, Generation: shard.Generation, Node: 1}}
+			}
+			return nil
+		})
+	}
+	c := scenario(t, l)
+	count := 0
+	var write func()
+	write = func() {
+		for _, s := range c.current {
+			count++
+			c.submit(s.Primary, c.newWrite(fmt.Append(keyOf(s), count)))
+		}
+		c.After(c.interval/3, write)
+	}
+	write()
+	c.Run(30 * time.Second)
+	if c.current[4].Primary != 1 {
+		t.Fatalf("node 1 has only two backups\n%s", c.describe())
+	}
+	return c, c.nodes[0]
+}
+
+func TestALightNodeDoesItsWorkInFewGoes(t *testing.T) {
+	const seconds = 20
+	c, p := lightlyLoaded(t)
+	reports, pulses, commits := 0, 0, 0
+	c.onSend = func(from, _ wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok && from == p.ID && len(r.Attestations) > 0 {
+			reports++
+		} else if r, ok := m.(*wire.Replicate); ok && from == p.ID && r.Pulse != nil {
+			pulses++
+		}
+	}
+	p.Disk.Fault = func(call sim.Call, path string) error {
+		if call == sim.Sync && strings.HasSuffix(path, ".rows") {
+			commits++
+		}
+		return nil
+	}
+	c.Run(seconds * time.Second)
+	if reports > 3*seconds || pulses > 4*seconds || commits == 0 || commits > seconds/4 {
+		t.Errorf("in %d s, %v attested in %d reports, sent %d pulses, and stored cuts %d times", seconds, p.ID, reports, pulses, commits)
+	}
+}
+
+func TestALightPrimaryThatTheSealersWatchFailsOverAsSoonAsAny(t *testing.T) {
+	t.Parallel()
+	for at := time.Duration(0); at < 1500*time.Millisecond; at += 270 * time.Millisecond {
+		t.Run(fmt.Sprint("at ", at), func(t *testing.T) {
+			c, p := lightlyLoaded(t)
+			c.Run(at)
+			p.Pause(time.Minute)
+			c.Run(1200 * time.Millisecond)
+			for _, s := range c.leadingSealer().sealer().State().Shards {
+				if s != nil && s.Primary == p.ID {
+					t.Errorf("%v still leads shard %d", p.ID, s.Shard)
+				}
+			}
+		})
+	}
 }
