@@ -122,7 +122,7 @@ func TestBackupsWithRoomGetNoAids(t *testing.T) {
 
 func TestAFullLinkCarriesFewMultiproofs(t *testing.T) {
 	c := coldScenario(t, oneShard)
-	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: 8 << 10}, 1<<20
+	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: 7 << 10}, 1<<20
 	multiproofs := func() uint64 { return c.nodes[1].node().Status().MultiproofBatches }
 	batches, before := c.shard().Cut.Seq, multiproofs()
 	sent := uint64(0)
