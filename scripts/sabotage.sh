@@ -882,7 +882,7 @@ guard "the referral to archives" internal/node/reads TestReadersOfThePastAreSent
 judges=(./internal/testing/sim -run TestSeeds -seeds 100)
 
 sabotage "an id's two minutes" 'R7: .* too old' \
-	internal/format/wire/interims.go 'from := epoch - min(epoch, seals)' 'from := epoch - min(epoch, seals, 8)'
+	internal/format/wire/interims.go 'epoch-min(epoch, seals)' 'epoch-min(epoch, seals, 8)'
 
 sabotage "the order of transactions on one key" ': T3:' \
 	internal/node/offers/offers.go 'return u.written || ' 'return '

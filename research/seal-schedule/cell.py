@@ -6,7 +6,7 @@
 SHAPE is large (three nodes), four (four one-core nodes) or many (NODES small ones). A CASE is FAULT=RATE, where FAULT
 is none, slow (a node is stopped for 80 ms in every 100), hiccup (0.5 s in every 5), kill@SECONDS or freeze@SECONDS.
 """
-import http.client, json, os, random, shutil, signal, subprocess as sp, sys, tempfile, threading, time, urllib.request
+import datetime, http.client, json, os, random, shutil, signal, subprocess as sp, sys, tempfile, threading, time, urllib.request
 
 E = os.environ.get
 program, shape, cases = os.path.realpath(sys.argv[1]), sys.argv[2], sys.argv[3:]
@@ -31,17 +31,30 @@ def cpu(procs):
     return sum(sum(map(int, open(f"/proc/{p['pid']}/stat").read().rsplit(')', 1)[1].split()[11:13])) for p in procs) / 100
 
 
+def phases(url, until, out):
+    """Reads absent keys from one node, and notes how long those take, weighted by their time, in each tenth of a second after a seal."""
+    link, times = http.client.HTTPConnection(url.split('//')[1]), [[] for _ in range(10)]
+    get = lambda path: link.request('GET', path) or link.getresponse().read()
+    sealed = datetime.datetime.fromisoformat(json.loads(get('/v1/root'))['time'].replace('Z', '+00:00')).timestamp()
+    while (began := time.time()) < until:
+        get('/v1/key?key_hex=' + random.randbytes(16).hex())
+        times[int((began - sealed) % 1 * 10)].append(time.time() - began)
+        time.sleep(0.003)
+    out.append(' ms by phase: ' + ' '.join('%.1f' % (1000 * sum(x * x for x in t) / sum(t)) for t in times))
+
+
 def case(number, text, procs):
     fault, rate = text.split('=')
     fault, _, phase = fault.partition('@')
     members, sealers = [p for p in procs if p['role'] == 'node'], [p for p in procs if p['role'] == 'sealer']
-    victim, begin = members[-number % len(members)], int(time.time()) + 3
+    victim, begin = members[-number % len(members)], int(time.time()) + 4
     load = sp.Popen(bench + E('BENCH_FLAGS', '').split() + ['--rate', rate, '--round', str(number), '--start-at', str(begin), '--duration', f'{SECS}s'], stdout=sp.PIPE)
     batches = total(members, 'batches_total')
     time.sleep(max(0, begin + 2 - time.time()))
     before = cpu(members), cpu(sealers)
-    if E('PROBE'):
-        probe = sp.Popen(['taskset', '-c', LOAD, E('PROBE'), work + '/client.json', f'{SECS - 3}s'])
+    probed = []
+    if E('PHASES'):
+        threading.Thread(target=phases, args=(members[0]['url'], begin + SECS - 1, probed)).start()
     if fault in ('kill', 'freeze'):
         time.sleep(6 + float(phase or 0))
         os.kill(victim['pid'], signal.SIGKILL if fault == 'kill' else signal.SIGSTOP)
@@ -58,11 +71,9 @@ def case(number, text, procs):
         os.kill(victim['pid'], signal.SIGCONT), time.sleep(8)
     elif fault != 'kill':
         out += ' b/s=%.2f' % ((total(members, 'batches_total') - batches) / shards / SECS)
-    if E('PROBE'):
-        probe.wait()
     print(f"{E('TAG', '')} {shape} {text} ack={r['ack_p50_ms']:.0f}/{r['ack_p99_ms']:.0f}/{r['ack_max_ms']:.0f} late={r['late_acks_percent']:.1f}"
           f" rd={r['read_p99_ms']:.0f},{r['late_reads_percent']:.1f}% old={r['old_read_p99_ms']:.0f}{out}"
-          + ''.join(f' {k}={r[k]}' for k in ('refused', 'wrong_answers') if r[k]), flush=True)
+          + ''.join(f' {k}={r[k]}' for k in ('refused', 'wrong_answers') if r[k]) + ''.join(probed), flush=True)
 
 
 dev = sp.Popen(['taskset', '-c', SERVERS, program, 'dev', '--dir', work, '--port', str(PORT), '--nodes', str(nodes), '--shards', str(shards), '--max-shards', str(shards),
