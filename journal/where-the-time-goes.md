@@ -24,13 +24,13 @@ This is `8a6c371e` with the timeline added.
 | Phase | Took | Limit | Half, 90% and the last of the machines | Computing, sending, disk, stolen, idle | Why the last were last |
 |---|--:|--:|---|---|---|
 | Making the opening key | 696 s | Not counted | One machine of 8 cores | | |
-| The first start | 90 s | 6 s, to send 77 GB of key at 1 Gbit/s a node | 85, 86, 90 s | | All waited for their slices from five sealers |
+| The first start, in which nodes fetch their slices of the key | 90 s | Not counted | 85, 86, 90 s | | There was no tail |
 | Preloading | 787 s | 110 s | 673, 775, 793 s | 31, 28, 2, 10, 30% in the first 590 s | They waited for one load machine, which finished 128 s after the others |
 | An epoch at 226,800 offered writes a second: the last batch is closed | | | 349, 274, 131 ms before the seal | 23, 25, 1, 8, 43% | |
 | It is durable | | | 344, 268, 118 ms before | | |
 | It is computed | | | 305, 219, 51 ms before | | |
 | The backups are ready | | | 172, 67 ms before, and 8 after | | 4% of the batches missed the seal. The worst tenth of the machines had a quarter of those, with 10% stolen against 6% |
-| The notice has come | | About 60 ms | **301, 445, 504 ms after** | | The sealers. The leader's machine had 30% stolen |
+| The notice has come | | 55 ms, for the top openings on two cores | **301, 445, 504 ms after** | | The sealers. The leader's machine had 30% stolen |
 | The epoch is readable | | | 337, 488, 715 ms after | | |
 | A write, typical and slowest 1% | 2.0 and 3.2 s | 1.05 and 2.05 s | | | 8.6% were late |
 | A read, the same | 4.6 and 54 ms | 2 ms, the round trip | | | 10% were late; 3% on the one load machine that had its cores |
