@@ -3,18 +3,13 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
-
-### Security
-
-- [A keeper that is restored with an archive can give it a lease for purged epochs](bugs/restored-keeper-gives-a-lease.md)
+## Bugs: open (17)
 
 ### Broken promise
 
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
-- [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
@@ -61,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (682)
+## Bugs: fixed (685)
 
 ### Lost data
 
@@ -306,6 +301,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
+- [A keeper that is restored with an archive can give it a lease for purged epochs](bugs/restored-keeper-gives-a-lease.md)
 - [`retain` succeeded beside an archive that had not been upgraded](bugs/retain-passes-over-an-old-archive.md)
 - [One retired sealer can give false seats to a process that returns from a folder of format 4](bugs/retired-sealer-captures-first-folder.md)
 - [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
@@ -448,6 +444,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One paused node made `--at` take 10 s](bugs/at-waits-for-a-paused-node.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
+- [Copying one past cut could damage a replica's copy of a later pinned one](bugs/backfill-revives-a-key-past-its-overflow.md)
 - [Under a lasting backlog, single commits waited until the load ended](bugs/backlog-starves-wide-transactions.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
 - [One bad bit kept the only archive from being ready](bugs/bad-bit-keeps-an-only-archive-unready.md)
@@ -468,6 +465,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [A thousand readers of many keys took a node or an archive to twice its budget](bugs/crowd-of-large-reads-passes-budget.md)
+- [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
 - [A sealer that was cut off kept `KeepersScarce` from firing](bugs/cut-off-sealer-hides-scarce-keepers.md)
 - [A node that found its store damaged as it started repaired it without a word](bugs/damage-at-start-raises-no-alert.md)
@@ -778,8 +776,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The baseline](baseline.md)
 - [When batches close](batch-schedule.md)
 - [Measuring the dense, crowd and small-node shapes](benchmark-shapes.md)
+- [A bound on all new generations](bounded-generations.md)
 - [Bounding a client's reads](bounded-reads.md)
 - [The browser client and the status page](browser-client.md)
+- [Backing up to a bucket](buckets.md)
+- [Caches of proven pages](caches.md)
 - [Placement by measured capacity](capacity.md)
 - [Catching up after a restart or a wipe](catching-up.md)
 - [Changes since b9282241, in full](changes-since-b9282241.md)
@@ -801,6 +802,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A crowd's reads, and its credit](crowd-reads.md)
 - [What was left in the curve, and what its memory is worth](curve-costs.md)
 - [The curve kernel](curve-kernel.md)
+- [Kept history in dated batches](dated-batches.md)
 - [What a dense write still costs, and large values](dense-memory.md)
 - [Dense nodes on real machines](dense.md)
 - [Who may go, and the window's copies](departures.md)
@@ -868,6 +870,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write's outcome is proven, or it is unknown](proven-outcomes.md)
 - [How the clients get a proven outcome for each write](proven-writes.md)
 - [Publishers](publishers.md)
+- [A start that takes writes at once](quick-start.md)
 - [Rakes: memory for additions, and what else the curve gave](rakes.md)
 - [What is left of a read's cost](read-floor.md)
 - [One limit on reads](read-limits.md)
@@ -880,14 +883,17 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Repair](repair.md)
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)
+- [A lost shard comes back from an archive](rescue-from-archives.md)
 - [Sending a write again](resending.md)
 - [Keeping the heads of led shards in memory](resident-heads.md)
 - [What a dense node's return costs](restart-cost.md)
 - [What a retired sealer's key can still vouch for](retired-keys.md)
+- [A budget for retries](retry-budget.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [The root log](root-log.md)
 - [The runs of commit 4e21f80, beside v0.1.0](runs-4e21f80.md)
 - [Many small nodes](scale.md)
+- [A fixed schedule of seals](seal-schedule.md)
 - [A sealer that comes back](sealer-recovery.md)
 - [The sealers](sealers.md)
 - [What a search by time can promise](searching-by-time.md)
@@ -908,6 +914,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The store's second pass: sheets and places](store-speed.md)
 - [Workloads that are hard on a store, against v0.1.0](store-workloads.md)
 - [One rule for replacing a primary](succession.md)
+- [A successor starts with its terms](successors-terms.md)
 - [Ordinary hosts](surroundings.md)
 - [Keeping the limits on full cores](tails.md)
 - [Curve work that waits for a reader](term-checks.md)
@@ -920,6 +927,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A clock for the TypeScript tests](typescript-test-clock.md)
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
 - [A watch's cost goes with its changes](watch-log.md)
+- [Where the time goes at the full size](where-the-time-goes.md)
 - [Who ends the hold](who-ends-the-hold.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
 - [Making a refusal true](withdrawals.md)
