@@ -78,7 +78,9 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 		a.state, a.ownNotes = *plan.target, c.OwnNotes()
 		return a
 	}
-	a.pin = m.firstPin(c)
+	if a.pin = m.firstPin(c); a.sound {
+		a.from = c.Base()
+	}
 	// Batches after the cut gather meanwhile, so the repair converges however
 	// fast the shard is written.
 	c.dropBase()

@@ -53,11 +53,13 @@ func (s Source) Call(env machine.Env, request wire.Message) (wire.Message, error
 
 // An attempt is one try at giving a shard a base.
 type attempt struct {
-	copy    *Copy
-	state   wire.ShardState
-	chore   chore
-	empty   bool // the store has nothing of the shard
-	sound   bool // what it has is not suspect
+	copy  *Copy
+	state wire.ShardState
+	chore chore
+	empty bool // the store has nothing of the shard
+	sound bool // what it has is not suspect
+	// from, unless nil, is the base that a sound copy has given up. Its commitment needs only the pages that have changed since.
+	from    *replica.Batch
 	sources []Source
 	// pin, unless nil, is a pinned cut to copy before the newest.
 	pin *wire.ShardState
@@ -247,8 +249,12 @@ func (b *Builder) checker(a *attempt, state *wire.ShardState) func(commitment.Ve
 		if err := b.fetchKey(a); err != nil {
 			return err
 		}
-		data, err := dataOf(a.slice, values)
-		if err == nil && data != state.Data {
+		move := commitment.Move{Slice: a.slice, To: values}
+		if a.from != nil {
+			move.From, move.Data = a.from.Version.Values(), a.from.Data
+		}
+		data, err := commitment.MoveData([]commitment.Move{move})
+		if err == nil && data[0] != state.Data {
 			err = replica.ErrDiverged
 		}
 		return err
