@@ -26,8 +26,10 @@ const (
 	// is quick only while it is asked about few pages.
 	reach = 4
 	// For warmTime after a shard gets caches, a read goes to no cache but its own, since any other would have to ask that
-	// for the page. It stays with the primary if coldReads more wait for the cache.
-	warmTime, coldReads = 2 * time.Second, 2
+	// for the page. It stays with the primary if coldReads more wait for the cache. The stalls of its start are forgotten by then.
+	warmTime, coldReads = 4 * time.Second, 2
+	// A cache keeps its reads through one stall that is shorter than longStall, since its neighbour would have to fetch their pages.
+	longStall = 40 * time.Millisecond
 )
 
 // A roster says which holders of a route share its reads. It never changes.
@@ -185,7 +187,7 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	}
 	first, second := roster.able(strip)
 	// Fixed shares would hold every holder to the pace of the slowest.
-	lags := first.Lags(second, 2) || roster.wide && slower(first, second, time.Duration(at))
+	lags := first.Lags(second, 2) || roster.wide && first.SilentFor(time.Duration(at)) > longStall
 	if (lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second)) && roster.keepsUp(second, at) {
 		first, second = second, first
 	}

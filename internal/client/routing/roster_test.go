@@ -206,7 +206,7 @@ func TestReadsAvoidAStalledHolderOnlyAmongManyCaches(t *testing.T) {
 			for _, c := range []struct {
 				silence, neighbours time.Duration
 				leaves              bool
-			}{{3, 0, false}, {20, 0, many}, {20, 15, false}} {
+			}{{20, 0, false}, {50, 0, many}, {50, 45, false}} {
 				r.Holders[home].PretendSilence(c.silence * time.Millisecond)
 				r.Holders[home+1].PretendSilence(c.neighbours * time.Millisecond)
 				if got := firstAsked(r, 0); got != home != c.leaves || got > home+1 {

@@ -190,8 +190,12 @@ func (c *Cache) sealed(s *Shard, state *wire.ShardState, epoch uint64) {
 		s.upcoming = nil
 	}
 	if cut != s.latest {
+		before := s.previous
 		s.previous, s.latest = s.latest, cut
 		c.follow(s, cut, s.previous.list())
+		if before != nil { // The last cut may not have had all its pages yet.
+			c.follow(s, cut, before.list())
+		}
 	}
 	c.needStrips(s)
 }

@@ -39,7 +39,6 @@ type following struct {
 	fences           [][]byte
 	stripsNeed       *need
 	staleFences      bool
-	misses           [maxStrips]uint8 // of pages that no state had, until the strip was asked for whole
 }
 
 func (s *Shard) keys() wire.KeyRange { return wire.KeyRange{Lo: s.Lo, Hi: s.Hi} }
@@ -86,7 +85,7 @@ func (s *Shard) setFences(fences [][]byte) bool {
 	}
 	inside := slices.DeleteFunc(slices.Clone(fences), func(f []byte) bool { return bytes.Compare(f, s.Lo) <= 0 || !page.Below(f, s.Hi) })
 	s.fences = append([][]byte{s.Lo}, slices.CompactFunc(inside, bytes.Equal)...)
-	s.fences, s.misses = s.fences[:min(len(s.fences), maxStrips)], [maxStrips]uint8{}
+	s.fences = s.fences[:min(len(s.fences), maxStrips)]
 	return true
 }
 

@@ -36,6 +36,7 @@ type need struct {
 	retryAt time.Duration // before which it is not asked for again
 	line    line          // in which it last found no room
 	seen    *pageList     // its state's pages then
+	failed  bool
 	ended   bool
 }
 
@@ -47,9 +48,10 @@ type keyNeed struct {
 
 // A waiter is a reader that lacks a page or a value.
 type waiter struct {
-	name wire.StateName
-	key  []byte
-	done chan struct{}
+	name  wire.StateName
+	state *state // of that name, once the loop has it
+	key   []byte
+	done  chan struct{}
 }
 
 func (c *Cache) release(w *waiter) {
@@ -118,25 +120,27 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 	if n := s.rangeWith(key, direct); n != nil {
 		return n
 	}
-	if sh.fences != nil && (s == sh.latest || s == sh.previous) && c.readsAhead(sh, s, key) {
+	base, _ := c.baseFor(s, only(key))
+	if base == nil && s != sh.latest && s.name.Epoch != wire.NoEpoch && s.name.Shard == sh.Shard && c.find(&sh.latest.name) == sh.latest {
+		return c.demand(sh.latest, key, direct) // Readers of ten epochs would each have the page sent whole.
+	}
+	if sh.fences != nil && !c.isOld(&s.name) && c.readsAhead(sh, s, key, base == nil) {
 		return c.needRange(s, sh.strip(sh.stripOf(key)), direct)
 	}
 	return c.needKey(s, keyNeed{string(key), wire.WantsPages, direct})
 }
 
-// A strip is fetched whole at its home's first miss, and at another cache's strayMisses'th. Its pages
-// then cost little more than one does alone, which takes a round trip and a pairing.
+// A strip is fetched whole at its home's first miss, and otherwise at the strayMisses'th in one state. Its
+// pages then cost little more than one does alone, which takes a round trip and a pairing.
 const strayMisses = 2
 
-// readsAhead counts a miss, and reports whether key's whole strip is now to be fetched.
-func (c *Cache) readsAhead(sh *Shard, s *state, key []byte) bool {
-	misses := &sh.misses[sh.stripOf(key)]
+// readsAhead counts a miss, and reports whether key's whole strip is now to be fetched. first says that no state has the page.
+func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first bool) bool {
+	misses := &s.misses[sh.stripOf(key)]
 	if *misses >= strayMisses || s.keys[keyNeed{key: string(key)}] != nil {
 		return false
-	} else if base, _ := c.baseFor(s, only(key)); base != nil {
-		return false
 	}
-	if *misses++; sh.home(sh.homeOf(key)) == c.cfg.Self {
+	if *misses++; first && sh.home(sh.homeOf(key)) == c.cfg.Self {
 		*misses = strayMisses
 	}
 	return *misses == strayMisses
@@ -159,14 +163,15 @@ func (c *Cache) takeInbox() {
 	c.inbox = nil
 	c.inboxMu.Unlock()
 	for _, w := range inbox {
-		c.await(c.stateOf(w.name, true), w)
+		w.state = c.stateOf(w.name, true)
+		c.await(w)
 	}
 	c.pass()
 }
 
 // await gives a waiter to the need for what it lacks, or else lets it go.
-func (c *Cache) await(s *state, w *waiter) {
-	if n := c.demand(s, w.key, false); n != nil {
+func (c *Cache) await(w *waiter) {
+	if n := c.demand(w.state, w.key, false); n != nil {
 		n.waiters = append(n.waiters, w)
 	} else {
 		c.release(w)
@@ -194,17 +199,17 @@ func (c *Cache) end(n *need, met bool) {
 	if n.ended {
 		return
 	}
-	if n.ended, n.asked = true, nil; n.named != nil {
+	if n.ended, n.failed, n.asked = true, !met, nil; n.named != nil {
 		delete(n.state.keys, *n.named)
 	} else {
 		n.state.ranges = slices.DeleteFunc(n.state.ranges, func(other *need) bool { return other == n })
 	}
-	if sh := c.ShardOf(n.keys.Lo); !met && n.whole && sh != nil && sh.fences != nil {
-		sh.misses[sh.stripOf(n.keys.Lo)] = 0
+	if sh := c.ShardOf(n.keys.Lo); !met && sh != nil && sh.fences != nil {
+		n.state.misses[sh.stripOf(n.keys.Lo)] = 0
 	}
 	for _, w := range n.waiters {
 		if met && n.kind == wire.WantsPages {
-			c.await(n.state, w)
+			c.await(w)
 		} else {
 			c.release(w)
 		}
@@ -217,7 +222,7 @@ func (c *Cache) hurry(n *need) {
 	n.waiters = nil
 	for _, w := range waiters {
 		if n.state.list().find(w.key) != nil {
-			c.await(n.state, w)
+			c.await(w)
 		} else {
 			own := c.needKey(n.state, keyNeed{string(w.key), wire.WantsPages, n.direct})
 			own.waiters = append(own.waiters, w)

@@ -101,7 +101,8 @@ type state struct {
 	read  atomic.Uint64 // the cache's age when it was last asked for
 
 	name    wire.StateName
-	trusted bool // the name rests on the sealers
+	trusted bool             // the name rests on the sealers
+	misses  [maxStrips]uint8 // until the strip was asked for whole
 	// The needs for it that are open.
 	ranges []*need
 	keys   map[keyNeed]*need

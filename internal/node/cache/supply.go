@@ -155,7 +155,7 @@ func (c *Cache) answer(h *heldWant) {
 		}
 		s.cached[i] = &cacheOrigin{cache: c, strips: sh.fences}
 		// What the cache is not fetching any more will not come.
-		reply.Supplies[i].Refused = n == nil || n.ended
+		reply.Supplies[i].Refused = n == nil || n.failed
 	}
 	recent := len(h.m.Wants) == 0 || slices.ContainsFunc(h.m.Wants, func(w wire.PageWant) bool { return !c.isOld(&w.State) })
 	c.env.Go(machine.UpkeepUnless(recent), func() { s.supplyAll(h.m.Wants, reply.Supplies) }, func() {

@@ -108,17 +108,19 @@ func (s *Service) cachedCut(waits patience, epoch uint64, key []byte) (*cache.Cu
 	return &cut, nil
 }
 
-// cacheLags reports whether the cache has key's page for the epoch before the newest, and is still fetching it for that.
-func (s *Service) cacheLags(v *view, key []byte) bool {
-	if len(v.latest().cached) == 0 || v.epoch == 0 {
-		return false
+// cachedLatest returns the latest epoch for a key of a cached shard. While its page is still on its way, that is an earlier one,
+// as far as any node may be behind. A new primary takes about that long to supply all the openings for the first time.
+func (s *Service) cachedLatest(v *view, key []byte, minEpoch uint64) uint64 {
+	newest := cutWith(v.latest().cached, key)
+	if newest == nil || s.cfg.Cache.Has(newest, key) {
+		return v.epoch
 	}
-	newer := cutWith(v.latest().cached, key)
-	if newer == nil || s.cfg.Cache.Has(newer, key) {
-		return false
+	for epoch := v.epoch; epoch > max(minEpoch, v.windowStart) && v.epoch-epoch < s.lagEpochs; epoch-- {
+		if older := s.knownCut(v, epoch-1, key); older != nil && s.cfg.Cache.Follows(older, key) {
+			return older.Epoch
+		}
 	}
-	older := s.knownCut(v, v.epoch-1, key)
-	return older != nil && s.cfg.Cache.Follows(older, key) && s.provable(v, older.Epoch) == nil
+	return v.epoch
 }
 
 func (s *Service) cachedAtHand(epoch uint64, key []byte) bool {

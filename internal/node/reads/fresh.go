@@ -120,6 +120,8 @@ func (s *Service) choose(v *view, key []byte, named httpwire.Optional, minEpoch 
 		return s.lastKnown(v, key, minEpoch)
 	case minEpoch < v.epoch && s.late(v, key):
 		return v.epoch - 1
+	case len(key) > 0 && len(v.latest().cached) > 0:
+		return s.cachedLatest(v, key, minEpoch)
 	}
 	return v.epoch
 }
@@ -132,10 +134,7 @@ func (s *Service) late(v *view, key []byte) bool {
 		return false
 	}
 	h := v.holding(key)
-	if h == nil {
-		return s.cacheLags(v, key)
-	}
-	return h.lastHeld.Load() == v.epoch && s.newestVersion(v, h) == nil && s.provable(v, v.epoch-1) == nil
+	return h != nil && h.lastHeld.Load() == v.epoch && s.newestVersion(v, h) == nil && s.provable(v, v.epoch-1) == nil
 }
 
 func futureEpoch(epoch uint64) error {

@@ -450,3 +450,30 @@ func TestAShardGetsCachesAtOnceInEitherHalfOfABeat(t *testing.T) {
 		})
 	}
 }
+
+func TestReadersOfManyEpochsHaveANewCacheSentEachRecordOnce(t *testing.T) {
+	const epochs, recordHeadBytes = 6, 36
+	h := newHotCluster(t, 1)
+	for i := range epochs {
+		h.put(keyName(i))
+	}
+	h.Run(h.interval / 10)
+	err := h.ask(h.nodes[3], func(s *reads.Service) error {
+		var lookups []proving.Lookup
+		for i := range keyCount {
+			lookups = append(lookups, proving.Lookup{Epoch: s.Newest().Epoch - uint64(i%epochs), Key: keyName(i)})
+		}
+		s.Keys(nil, lookups, nil)
+		for _, l := range lookups {
+			if l.Err != nil {
+				return l.Err
+			}
+			h.checkKey(l.Epoch, l.Key, l.Found)
+		}
+		return nil
+	})
+	shard := h.process(h.shard().Primary).node().Reads().Replicas()[0]
+	if got, shardBytes := h.totals().SuppliedBytes, shard.Bytes+recordHeadBytes*shard.Records; err != nil || got > shardBytes*3/2 {
+		t.Errorf("got %v after the members sent %d bytes of a shard of %d", err, got, shardBytes)
+	}
+}
