@@ -4,7 +4,7 @@
   cell.py PROGRAM SHAPE CASE...
 
 SHAPE is large (three nodes), four (four one-core nodes) or many (NODES small ones). A CASE is FAULT=RATE, where FAULT
-is none, slow (a node is stopped for 80 ms in every 100), hiccup (0.5 s in every 5), kill@SECONDS or freeze@SECONDS.
+is none, slow (a node is stopped for 80 ms in every 100), hiccup (0.5 s in every 5), loop (a busy loop shares its core), kill@SECONDS or freeze@SECONDS.
 """
 import datetime, http.client, json, os, random, shutil, signal, subprocess as sp, sys, tempfile, threading, time, urllib.request
 
@@ -17,7 +17,7 @@ nodes, shards, slots, page, records, more = {
     'many': (int(E('NODES', 100)), int(E('NODES', 100)) * 8 // 3, 128, 8, 150000, ['--cores', '1', '--memory', '650MiB']),
 }[shape]
 shards, records = int(E('SHARDS', shards)), int(E('RECORDS', records))
-work = tempfile.mkdtemp()
+work, restarted = tempfile.mkdtemp(), []
 bench = ['taskset', '-c', LOAD, E('LOADER', program), 'bench', '--config', work + '/client.json', '--json', '--verify', '0.02', '--seed', str(random.getrandbits(30)),
          '--records', str(records)]
 
@@ -58,6 +58,11 @@ def case(number, text, procs):
     if fault in ('kill', 'freeze'):
         time.sleep(6 + float(phase or 0))
         os.kill(victim['pid'], signal.SIGKILL if fault == 'kill' else signal.SIGSTOP)
+    if fault == 'loop':  # Each node gets a core of its own.
+        first = int(SERVERS.split('-')[0])
+        for i, p in enumerate(members):
+            sp.run(['taskset', '-apc', str(first + i), str(p['pid'])], stdout=sp.DEVNULL)
+        restarted.append(sp.Popen(['taskset', '-c', str(first + members.index(victim)), 'timeout', str(SECS - 2), 'sh', '-c', 'while :; do :; done']))
     stop, go = {'slow': (0.08, 0.02), 'hiccup': (0.5, 4.6)}.get(fault, (0, 0))
     while stop and time.time() < begin + SECS - stop - go:
         os.kill(victim['pid'], signal.SIGSTOP), time.sleep(stop), os.kill(victim['pid'], signal.SIGCONT), time.sleep(go)
@@ -69,7 +74,11 @@ def case(number, text, procs):
     r = json.loads(load.communicate()[0].splitlines()[-1])
     if fault == 'freeze':
         os.kill(victim['pid'], signal.SIGCONT), time.sleep(8)
-    elif fault != 'kill':
+    elif fault == 'kill':
+        restarted.append(sp.Popen(['taskset', '-c', SERVERS] + victim['command'], stdout=sp.DEVNULL, stderr=sp.DEVNULL))
+        victim['pid'] = restarted[-1].pid
+        time.sleep(8)
+    else:
         out += ' b/s=%.2f' % ((total(members, 'batches_total') - batches) / shards / SECS)
     print(f"{E('TAG', '')} {shape} {text} ack={r['ack_p50_ms']:.0f}/{r['ack_p99_ms']:.0f}/{r['ack_max_ms']:.0f} late={r['late_acks_percent']:.1f}"
           f" rd={r['read_p99_ms']:.0f},{r['late_reads_percent']:.1f}% old={r['old_read_p99_ms']:.0f}{out}"
@@ -82,8 +91,10 @@ try:
     dev.stdout.readline()
     sp.run(bench + ['--duration', '0'], check=True, stdout=sp.DEVNULL, stderr=sp.DEVNULL)
     time.sleep(float(E('REST', 3)))
+    procs = json.load(open(work + '/processes.json'))
     for i, text in enumerate(cases):
-        case(i + 1, text, json.load(open(work + '/processes.json')))
+        case(i + 1, text, procs)
 finally:
-    dev.terminate(), dev.wait()
+    for p in restarted + [dev]:
+        p.terminate(), p.wait()
     shutil.move(work, E('KEEP')) if E('KEEP') else shutil.rmtree(work)
