@@ -1,5 +1,7 @@
 # When batches close
 
+This was replaced by [a fixed schedule of seals](seal-schedule.md).
+
 ## The problem
 
 On one machine a shard gets about 13 writes an epoch, and it closed them in three batches, at 10%, 47% and 72%. Each

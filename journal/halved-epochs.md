@@ -1,5 +1,7 @@
 # A second round for a backlog of transactions
 
+This was replaced by [a fixed schedule of seals](seal-schedule.md).
+
 Beside other publishers' plain writes, [the round cannot come forward](turns.md#what-else-kept-a-backlog-alive). A backlog then lasted as long as the load.
 
 ## The loop

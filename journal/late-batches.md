@@ -1,5 +1,7 @@
 # Closing batches as late as the cores allow
 
+This was replaced by [a fixed schedule of seals](seal-schedule.md).
+
 This follows [batch-schedule.md](batch-schedule.md) and [flow-control.md](flow-control.md#when-batches-close).
 
 ## The problem
