@@ -85,4 +85,5 @@ A registry whose beats are a second apart or less has no offbeats. With a thresh
 ## Wrong guesses
 
 - We expected a grant to have to wait for the seal of a cut that was already attested, as in the prototype. In the simulation a killed node's slowest write takes 2.2 to 2.6 s without that, so it was not built.
-- The window for a slow link had relied on early rounds. Without them it grew back between two late refunds, and a starved link carried a third less. What late refunds take off now fades over 2 s, and not over one interval.
+- The window for a slow link had relied on early rounds. Without them it grew back between two late refunds, and a starved link carried a third less. What late refunds take off now fades over 6 s, and not over one interval.
+  In the simulation, five links of 200 to 400 kB a second then carried 23 to 92% of what they could, 66% on average. Before the new schedule it was 37 to 81%, and 57%. With a fading over 2 s it was 53%.

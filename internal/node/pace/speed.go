@@ -68,7 +68,7 @@ func (s *Speed) Running(jobs int, now time.Duration) {
 		if s.finishedBytes > 0 {
 			fade(&s.finishedBytes)
 		} else { // Late refunds are far apart, and the window must not have grown back by the next.
-			s.finishedBytes -= s.finishedBytes * min(1, step.Seconds()/MaxLag.Seconds())
+			s.finishedBytes -= s.finishedBytes * min(1, step.Seconds()/HopelessLag.Seconds())
 		}
 		if s.taken >= 2 {
 			fade(&s.taken, &s.takenBytes)
