@@ -43,7 +43,7 @@ func (u *Supply) Warm() {
 		return
 	}
 	u.warming = true
-	u.env.Go(machine.Upkeep, func() {
+	u.env.Go(machine.Vital, func() {
 		commitment.Inherit(legacies)
 		_, _ = commitment.Prepare(jobs) // The shard's next batch or read meets the error again.
 	}, func() {
