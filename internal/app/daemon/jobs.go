@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 	"github.com/shardroot/shardroot/internal/sys/workers"
@@ -46,6 +47,18 @@ func (j *jobs) Do(class machine.Class, piece func()) {
 		defer giveBack()
 	}
 	j.sched.Do(class, piece)
+}
+
+// metrics says where a node's cores have gone.
+func (j *jobs) metrics() []api.Metric {
+	cpu, lag := j.sched.Stats()
+	used := func(name string, class machine.Class) api.Metric {
+		return api.Metric{Name: "job_cpu_seconds_total", Help: "CPU time of the jobs of a class.", Counter: true, Value: cpu[class].Seconds(), Labels: map[string]string{"class": name}}
+	}
+	return []api.Metric{
+		used("batch", machine.Batch), used("vital", machine.Vital), used("upkeep", machine.Upkeep),
+		{Name: "job_lag_seconds", Help: "How far batches and vital upkeep are behind their share of the cores.", Value: lag.Seconds()},
+	}
 }
 
 // Call implements machine.Env.

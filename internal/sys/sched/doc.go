@@ -3,7 +3,7 @@
 //
 //	batches, and upkeep that service waits for   60% of each core that they want
 //	reads                                        60% of those too, or 30% beside such upkeep
-//	other upkeep                                 10%
+//	other upkeep                                 15%
 //
 // The kernel does the fine work. Jobs run on threads that yield, so a read starts at once, in this process
 // or any other. The scheduler only measures what each kind has had, and decides when more may begin.

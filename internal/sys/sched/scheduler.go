@@ -30,6 +30,7 @@ type Scheduler struct {
 	mu    sync.Mutex
 	turns *Turns
 	jobs  map[*priority.Thread]*job
+	cpu   [machine.Classes]time.Duration // in all
 	// These are of the Batch and Vital jobs, since they were last weighed.
 	pressingCPU, pressingWait time.Duration
 
@@ -51,7 +52,7 @@ type job struct {
 func New(cores int, slack time.Duration) *Scheduler {
 	s := &Scheduler{
 		cores: cores, started: time.Now(), turns: NewTurns(cores), jobs: map[*priority.Thread]*job{}, timerAt: Never,
-		yielding: priority.NewPool(cores + ExtraThreads), plain: priority.NewPlainPool(cores), processCPU: priority.ProcessCPU,
+		yielding: priority.NewPool(cores + ExtraThreads), plain: priority.NewPlainPool(cores + ExtraThreads), processCPU: priority.ProcessCPU,
 	}
 	s.gate.open(s, slack)
 	return s
@@ -62,6 +63,15 @@ func (s *Scheduler) Cores() int { return s.cores }
 
 // Gate returns the one by which reads come in.
 func (s *Scheduler) Gate() *Gate { return &s.gate }
+
+// Stats returns the CPU time that each class has used, and how far the Batch and Vital jobs are behind their share.
+func (s *Scheduler) Stats() (cpu [machine.Classes]time.Duration, lag time.Duration) {
+	s.change(func(now time.Duration) {
+		s.turns.Advance(now)
+		cpu, lag = s.cpu, s.turns.Lag()
+	})
+	return cpu, lag
+}
 
 func (s *Scheduler) now() time.Duration { return time.Since(s.started) }
 
@@ -78,7 +88,7 @@ func (s *Scheduler) newJob(class machine.Class, work func()) *job {
 	j := &job{Turn: Turn{Class: class}}
 	j.Start = func() {
 		pool := s.yielding
-		if j.at = j.began; s.turns.Overdue(class) {
+		if j.at = j.began; s.turns.Overdue() {
 			pool = s.plain
 		}
 		pool.Go(func() { s.run(j, work) })
@@ -156,6 +166,9 @@ func (s *Scheduler) enter(j *job, class machine.Class) {
 }
 
 func (s *Scheduler) leave(j *job, now time.Duration) {
+	if s.turns.Advance(now); j.Class == machine.Upkeep && j.charged > leastWait {
+		s.turns.Refund(&j.Turn, min(j.thread.Waited(), now-j.began-(j.thread.CPU()-j.cpu)), now)
+	}
 	s.count(j, now)
 	j.inTurn = false
 	if s.turns.End(&j.Turn, now); j.Class != machine.Upkeep && (s.turns.Wanted() == 0 || s.turns.Unweighed() >= weighGap) {
@@ -165,18 +178,23 @@ func (s *Scheduler) leave(j *job, now time.Duration) {
 
 // count reads the CPU clock of j, and asks the kernel for how much of the other time it was waiting for a core.
 func (s *Scheduler) count(j *job, now time.Duration) {
-	if j.inTurn && j.Class != machine.Upkeep {
-		used := j.thread.CPU() - j.cpu
+	if !j.inTurn {
+		return
+	}
+	used := j.thread.CPU() - j.cpu
+	if s.cpu[j.Class] += used; j.Class != machine.Upkeep {
 		if s.pressingCPU += used; now-j.at-used > leastWait {
 			s.pressingWait += min(j.thread.Waited(), now-j.at-used)
 		}
-		j.at, j.cpu = now, j.cpu+used
 	}
+	j.at, j.cpu = now, j.cpu+used
 }
 
 func (s *Scheduler) weigh(now time.Duration) {
 	for _, j := range s.jobs {
-		s.count(j, now)
+		if j.Class != machine.Upkeep {
+			s.count(j, now)
+		}
 	}
 	s.turns.Weigh(s.pressingCPU, s.pressingWait, now)
 	s.pressingCPU, s.pressingWait = 0, 0

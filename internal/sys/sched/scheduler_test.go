@@ -54,7 +54,7 @@ func TestUpkeepGoesOnBesideBatchesThatNeverEnd(t *testing.T) {
 		s.Do(machine.Upkeep, func() { time.Sleep(length) })
 	}
 	// A slow machine only takes longer.
-	if got, least := time.Since(began), scale((pieces-1)*length, 1/upkeepShare); got < least {
+	if got, least := time.Since(began), scale((pieces-1)*length, 1/upkeepShare)-pieces*lateTimer; got < least {
 		t.Errorf("it took %v, want at least %v", got, least)
 	}
 }

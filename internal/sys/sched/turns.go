@@ -12,14 +12,13 @@ import (
 const (
 	// pressingShare is what Batch and Vital jobs are due of each core that they want.
 	pressingShare = 0.6
-	// Beside those, Upkeep may be under way for upkeepShare of the time. That bounds its use
-	// of the disk, and it gets about half of a core meanwhile.
-	upkeepShare = 0.2
+	// Beside those, Upkeep may compute or wait for the disk for upkeepShare of the time.
+	upkeepShare = 0.15
 	// It saves up no more than it earns while a timer is late.
 	lateTimer = 2 * time.Millisecond
 	// A turn that has lasted for longTurn keeps no other job out, since it may be waiting for one of them.
 	longTurn = 500 * time.Millisecond
-	// Batches stop yielding at a lag of overdueLag, which only other programs can cause. No more than maxLag is remembered.
+	// Jobs stop yielding at a lag of overdueLag, which takes other programs. No more than maxLag is remembered.
 	overdueLag, maxLag = 1500 * time.Millisecond, 2500 * time.Millisecond
 	// Jobs that are all done have no lag. But the next may be about to start, so it only falls, so many times as fast as time passes.
 	forgetting = 16
@@ -34,12 +33,12 @@ type Turn struct {
 	// Start is called when the turn begins. It must not call the Turns.
 	Start func()
 
-	began time.Duration
+	began, charged time.Duration
 }
 
 // Turns decides when jobs begin. The times that it is given never go back.
 //
-// Batch jobs begin at once, since their callers keep one to a core. Vital ones get as many turns again.
+// Batch jobs begin at once, since their callers keep one to a core. Vital ones get as many turns again, and one to wait for the disk in.
 // Upkeep gets the cores that those leave, and otherwise its share.
 type Turns struct {
 	cores            int
@@ -97,9 +96,14 @@ func (ts *Turns) Unweighed() time.Duration { return ts.unweighed }
 // Lag returns how much sooner the Batch and Vital jobs would be done if they had had their share.
 func (ts *Turns) Lag() time.Duration { return ts.lag }
 
-// Overdue reports whether a job of that class should not yield.
-func (ts *Turns) Overdue(class machine.Class) bool {
-	return class == machine.Batch && ts.lag > overdueLag
+// Overdue reports whether jobs should not yield. That is so for all classes, or it would upset their shares.
+func (ts *Turns) Overdue() bool { return ts.lag > overdueLag }
+
+// Refund tells, before the end of t, for how much of it the job was waiting for a core.
+func (ts *Turns) Refund(t *Turn, waited, now time.Duration) {
+	if ts.account(now); t.charged > 0 {
+		ts.upkeepDebt -= scale(t.charged, min(1, float64(waited)/float64(now-t.began)))
+	}
 }
 
 // Wanted returns how many cores the Batch and Vital jobs could use just now.
@@ -140,7 +144,8 @@ func (ts *Turns) account(now time.Duration) {
 	}
 	recent := ts.recent(machine.Upkeep)
 	for _, t := range recent[min(len(recent), ts.lent()):] {
-		ts.upkeepDebt += min(now, t.began+longTurn) - ts.at
+		beyond := min(now, t.began+longTurn) - ts.at
+		ts.upkeepDebt, t.charged = ts.upkeepDebt+beyond, t.charged+beyond
 	}
 	share := upkeepShare * float64(ts.cores)
 	ts.upkeepDebt, ts.at = max(ts.upkeepDebt-scale(elapsed, share), -scale(lateTimer, share)), now
@@ -159,8 +164,6 @@ func (ts *Turns) room(class machine.Class) int {
 	switch {
 	case class == machine.Batch:
 		return math.MaxInt
-	case class == machine.Vital && len(ts.running[machine.Batch]) >= ts.cores:
-		return ts.cores
 	case class == machine.Vital:
 		return ts.cores + 1
 	case ts.upkeepDebt <= 0:
@@ -174,7 +177,7 @@ func (ts *Turns) begin() {
 		for len(ts.waiting[class]) > 0 && len(ts.recent(class)) < ts.room(class) {
 			t := ts.waiting[class][0]
 			ts.waiting[class], ts.running[class] = slices.Delete(ts.waiting[class], 0, 1), append(ts.running[class], t)
-			t.began = ts.at
+			t.began, t.charged = ts.at, 0
 			t.Start()
 		}
 	}

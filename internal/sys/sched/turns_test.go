@@ -64,13 +64,27 @@ func TestEachClassHasItsShareAndWhatIsLeft(t *testing.T) {
 		"beside batches on eight":   {8, []load{{machine.Batch, 8, endless}, {machine.Upkeep, 20, short}}, 0, 8 * upkeepShare},
 		"on the cores left":         {8, []load{{machine.Batch, 5, endless}, {machine.Upkeep, 20, short}}, 0, 4},
 		"vital alone":               {1, []load{{machine.Vital, 5, long}, {machine.Upkeep, 1, short}}, 2, upkeepShare},
-		"vital beside batches":      {1, []load{{machine.Batch, 1, endless}, {machine.Vital, 5, long}}, 1, 0},
+		"vital beside batches":      {1, []load{{machine.Batch, 1, endless}, {machine.Vital, 5, long}}, 2, 0},
 		"behind turns that hang":    {1, []load{{machine.Upkeep, 2, endless}, {machine.Upkeep, 1, short}}, 0, 3},
 		"behind vital ones that do": {1, []load{{machine.Vital, 2, endless}, {machine.Vital, 1, short}}, 3, 0},
 	} {
 		got := underWay(test.cores, test.loads...)
 		if math.Abs(got[machine.Vital]-test.vital) > test.vital/10 || math.Abs(got[machine.Upkeep]-test.upkeep) > test.upkeep/10 {
 			t.Errorf("%s: got %.2f vital turns and %.2f of upkeep, want %v and %v", name, got[machine.Vital], got[machine.Upkeep], test.vital, test.upkeep)
+		}
+	}
+}
+
+func TestUpkeepIsNotChargedForItsWaitsForACore(t *testing.T) {
+	const length = 100 * time.Millisecond
+	for waited, want := range map[time.Duration]time.Duration{0: scale(length, 1/upkeepShare), length / 2: scale(length/2, 1/upkeepShare), length: Never} {
+		ts, first, next := NewTurns(1), &Turn{Class: machine.Upkeep, Start: func() {}}, &Turn{Class: machine.Upkeep, Start: func() {}}
+		ts.Ask(&Turn{Class: machine.Batch, Start: func() {}}, 0)
+		ts.Ask(first, 0)
+		ts.Ask(next, 0)
+		ts.Refund(first, waited, length)
+		if ts.End(first, length); (ts.Due() - want).Abs() > time.Millisecond {
+			t.Errorf("after a wait of %v the next turn is due at %v, want %v", waited, ts.Due(), want)
 		}
 	}
 }
@@ -95,7 +109,7 @@ func TestTheLagIsWhatJobsLackOfTheirShare(t *testing.T) {
 		}
 		all := 2 * time.Second * time.Duration(test.jobs)
 		ts.Weigh(scale(all, test.cpu), scale(all, test.waits), 2*time.Second)
-		if got := ts.Lag(); (got-test.want).Abs() > time.Millisecond || ts.Overdue(machine.Batch) != (test.want > overdueLag) {
+		if got := ts.Lag(); (got-test.want).Abs() > time.Millisecond || ts.Overdue() != (test.want > overdueLag) {
 			t.Errorf("%+v: got a lag of %v", test, got)
 		}
 		if ts.Advance(4 * time.Second); ts.Lag() != 0 || ts.Due() != Never {

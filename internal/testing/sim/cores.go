@@ -35,7 +35,7 @@ func (j *job) do(class machine.Class, work func()) {
 		computing, yielding := b.UpkeepTime, time.Duration(0)
 		if class == machine.Batch {
 			computing = b.BatchTime
-			if !b.turns().Overdue(class) {
+			if !b.turns().Overdue() {
 				yielding = b.YieldTime
 			}
 		}
