@@ -174,7 +174,9 @@ func (c *Cache) shardFor(state *wire.ShardState) *Shard {
 		c.env.Log().Info("caching a hot shard", "shard", s.Shard, "caches", len(s.Caches))
 	case old.Shard == s.Shard && bytes.Equal(old.Hi, s.Hi):
 		s.Reads, s.following = old.Reads, old.following
-		s.staleFences = s.staleFences || !slices.Equal(old.Caches, s.Caches)
+		if !slices.Equal(old.Caches, s.Caches) {
+			s.staleFences, s.missedStrips = true, 0
+		}
 	default:
 		if s.latest = old.latest; old.fences != nil {
 			s.setFences(old.fences)

@@ -172,6 +172,9 @@ func (c *Cache) askAll(now time.Duration) {
 	var drafts []*ask
 	var waiting []*need
 	var full []line
+	if !slices.IsSortedFunc(c.queue, earlyLast) {
+		slices.SortStableFunc(c.queue, earlyLast)
+	}
 	for i := 0; i < len(c.queue); i++ { // A need that ends may add another.
 		n := c.queue[i]
 		if n.seen == n.state.pages.Load() && slices.Contains(full, n.line) && now < n.began+needLife && !n.ended {

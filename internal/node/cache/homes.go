@@ -37,6 +37,7 @@ type following struct {
 	latest, previous *state // the cuts of the newest epoch, and of the last in which it was different
 	upcoming         *state // nil unless the primary has told of one since
 	fences           [][]byte
+	missedStrips     int
 	stripsNeed       *need
 	staleFences      bool
 }

@@ -15,8 +15,8 @@ import (
 const (
 	// A state stays for keptEpochs after it was last asked for, so that readers of a recent epoch wait for nothing.
 	keptEpochs = 12
-	// A page is followed into new states for followedEpochs after it was last asked for.
-	followedEpochs = 8
+	// A page is followed into new states for followedEpochs after it was last asked for. That costs as much as one miss.
+	followedEpochs = 32
 	// maxStates is more than a window has, and bounds those that other nodes can make the cache add.
 	maxStates  = 1024
 	entryBytes = 512

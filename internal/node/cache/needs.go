@@ -36,6 +36,7 @@ type need struct {
 	retryAt time.Duration // before which it is not asked for again
 	line    line          // in which it last found no room
 	seen    *pageList     // its state's pages then
+	early   bool          // it was made before anyone asked
 	failed  bool
 	ended   bool
 }
@@ -70,6 +71,23 @@ func (s *state) rangeWith(key []byte, direct bool) *need {
 		}
 	}
 	return nil
+}
+
+// hasten puts a need that someone now waits for ahead of those for which nobody does.
+func (c *Cache) hasten(n *need) {
+	if n.early {
+		n.early, n.began, n.since = false, c.env.Now(), c.env.Now()
+	}
+}
+
+func earlyLast(a, b *need) int {
+	switch {
+	case a.early == b.early:
+		return 0
+	case a.early:
+		return 1
+	}
+	return -1
 }
 
 func (c *Cache) add(n *need) *need {
@@ -118,6 +136,7 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 		return n
 	}
 	if n := s.rangeWith(key, direct); n != nil {
+		c.hasten(n)
 		return n
 	}
 	base, _ := c.baseFor(s, only(key))
@@ -125,7 +144,11 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 		return c.demand(sh.latest, key, direct) // Readers of ten epochs would each have the page sent whole.
 	}
 	if sh.fences != nil && !c.isOld(&s.name) && c.readsAhead(sh, s, key, base == nil) {
-		return c.needRange(s, sh.strip(sh.stripOf(key)), direct)
+		n := c.needRange(s, sh.strip(sh.stripOf(key)), direct)
+		if base == nil && n.direct {
+			c.fillHome(sh, s)
+		}
+		return n
 	}
 	return c.needKey(s, keyNeed{string(key), wire.WantsPages, direct})
 }
@@ -144,6 +167,23 @@ func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first bool) bool {
 		*misses = strayMisses
 	}
 	return *misses == strayMisses
+}
+
+// After homeMisses in different strips, the readers are not all after one key.
+const homeMisses = 3
+
+// fillHome counts a strip that was missed, and then fetches all of which the cache is the home, before they are read.
+func (c *Cache) fillHome(sh *Shard, s *state) {
+	if sh.missedStrips++; sh.missedStrips != homeMisses {
+		return
+	}
+	for i := range sh.fences {
+		keys := sh.strip(i)
+		if base, _ := c.baseFor(s, keys); base == nil && sh.home(sh.homeOf(keys.Lo)) == c.cfg.Self && s.misses[i] < strayMisses {
+			s.misses[i] = strayMisses
+			c.needRange(s, keys, true).early = true
+		}
+	}
 }
 
 // lacksValue reports whether key has a record in e whose value is nowhere at hand.

@@ -85,6 +85,9 @@ func (c *Cache) Follows(cut *Cut, key []byte) bool {
 	return e != nil && e.read.Load() >= c.ago(followedEpochs-1)
 }
 
+// longestWait is for a loop that has stopped, and so lets nobody go. A reader may wait for a page, its older version and its value in turn.
+const longestWait = 3 * needLife
+
 // A Wait ends when a fetch does, in success or not. The zero Wait has ended.
 type Wait struct {
 	done  chan struct{}
@@ -94,10 +97,12 @@ type Wait struct {
 // Wait blocks until then, which is a few seconds at most.
 func (w Wait) Wait() {
 	if w.polls == nil && w.done != nil {
-		<-w.done
+		select {
+		case <-w.done:
+		case <-time.After(longestWait):
+		}
 	}
-	// The loop of a simulated process that was killed lets nobody go.
-	for waited := time.Duration(0); w.polls != nil && waited < 4*needLife; waited += time.Millisecond {
+	for waited := time.Duration(0); w.polls != nil && waited < longestWait; waited += time.Millisecond {
 		select {
 		case <-w.done:
 			return

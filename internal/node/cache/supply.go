@@ -108,6 +108,8 @@ func (c *Cache) needFor(from wire.Peer, w *wire.PageWant) *need {
 	default:
 		if n = s.rangeWith(rest.Lo, true); n == nil && !c.full && len(c.queue) < maxQueued {
 			n = c.needRange(s, rest, true)
+		} else if n != nil {
+			c.hasten(n)
 		}
 	}
 	return n

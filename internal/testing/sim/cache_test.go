@@ -477,3 +477,16 @@ func TestReadersOfManyEpochsHaveANewCacheSentEachRecordOnce(t *testing.T) {
 		t.Errorf("got %v after the members sent %d bytes of a shard of %d", err, got, shardBytes)
 	}
 }
+
+func TestAHomeFetchesAllItsPagesOnceSeveralAreRead(t *testing.T) {
+	h := newHotCluster(t, 1)
+	pages := uint64(h.process(h.shard().Primary).node().Reads().Replicas()[0].SlotsUsed)
+	for _, c := range []struct {
+		key  int
+		want uint64
+	}{{0, 1}, {1, 1}, {keyCount / 2, 2}, {keyCount - 1, pages}} {
+		if h.proveAll(h.nodes[3], h.epoch(), c.key, c.key+1); h.totals().SuppliedPages != c.want {
+			t.Errorf("after key %d the members had sent %d pages, want %d", c.key, h.totals().SuppliedPages, c.want)
+		}
+	}
+}
