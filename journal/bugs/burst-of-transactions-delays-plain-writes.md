@@ -23,3 +23,6 @@ It costs such a shard one more batch in each round that has both kinds. Shards t
 
 **What is left.** A first batch of parts that takes longer than a whole epoch is still ahead of the next epoch's plain writes. Only a limit on a round that has never been tried would end that,
 and it would cost an epoch to the bursts that fit.
+
+**With [a seal each second](../seal-schedule.md),** every shard that has both kinds closes its plain writes first, unless it needs a whole beat for its offers. In the simulation with beats of 2 s, the slowest
+plain write that was answered took 1.7 s beside 300 transactions, 2.7 s beside 600, and 5.7 s beside 1,000 or 1,500. Those fill the links for longer than the limit, which no schedule makes up for.

@@ -27,4 +27,8 @@ Saving those grants would not end it. A sweep in steps of 125 ms gave 4.7 to 6.1
 
 That write was 2.5 s old at the cut, so all this must take 2.5 s. Only 0.4 s of it is plain waiting, behind the new leader's regular seal and the pause between seals.
 
+**With [a seal each second](../seal-schedule.md)** the same sweep gives 4.9 to 5.7 s. A write is now at most about 2 s old at the cut, but may wait up to a second for the next beat or offbeat.
+In one trace the new leader could propose after 1.9 s, its grants reached the nodes after 2.6 to 3.0 s, and a notice took 0.7 s. Writes that the old leader had sealed needed only the grant, and still took 4.7 to 5.1 s.
+So no schedule of seals can end this.
+
 **What would end it.** Three more round trips must go too. Keepers that mark an entry while Raft commits it would save two. That changes R14, and would need its model first.
