@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // The times here are simulated, so they test the schedule and not the machine.
@@ -39,5 +41,34 @@ func TestWritesMakeTheirSealAcrossDistantSites(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOnlyABusyRegistrySealsItsOffbeatsAndItsLoadsAreOfWholeBeats(t *testing.T) {
+	const beats, writesPerBeat = 8, 20
+	c := scenario(t, usualEpochs(oneShard))
+	c.seals(3)
+	before := c.justAfterASeal()
+	if c.Run(beats * c.interval); c.epoch()-before != beats {
+		t.Errorf("%d idle beats had %d seals", beats, c.epoch()-before)
+	}
+	write := func(beats int) {
+		for i := range beats * writesPerBeat {
+			c.submit(c.shard().Primary, c.newWrite(keyName(i%keyCount)))
+			c.Run(c.interval / writesPerBeat)
+		}
+	}
+	write(3)
+	loads := 0
+	c.onSend = func(from, _ wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok && from == c.shard().Primary && len(r.Loads) > 0 {
+			if loads++; r.Loads[0].Writes != writesPerBeat {
+				t.Errorf("epoch %d is reported with %d writes, want a beat's %d", r.Epoch, r.Loads[0].Writes, writesPerBeat)
+			}
+		}
+	}
+	before = c.epoch()
+	if write(beats); c.epoch()-before != 2*beats || loads < beats {
+		t.Errorf("%d busy beats had %d seals, and %d reports of the load", beats, c.epoch()-before, loads)
 	}
 }
