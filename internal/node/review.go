@@ -50,7 +50,9 @@ func (n *Node) review() {
 	n.peers.Review()
 	n.reads.PeersAgree(n.peers.Agree())
 	n.queue.Review()
-	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
+	starting := n.recovery.Starting()
+	n.store.SetFrugal(starting)
+	n.reads.SetStarting(starting && n.config.Gate != nil) // Simulated reads take no time.
 	n.links.Review()
 	n.aids.Review()
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2

@@ -12,11 +12,11 @@ type Saved struct {
 	Points []Point
 }
 
-// Save returns what is worth saving of a state whose terms p has computed itself, if anything.
+// Save returns what is worth saving of a state whose terms p has computed or was sent, if anything.
 // The caller must not change it.
 func (p *Prover) Save(seq uint64, data Point) (Saved, bool) {
 	c, v := p.slice.checker, p.lookUp(seq, data)
-	if v == nil || v.copied || v.span <= leastSavedSlots || !v.hasGroups(c) {
+	if v == nil || v.span <= leastSavedSlots || !v.hasGroups(c) {
 		return Saved{}, false
 	}
 	return Saved{uint32(v.span), v.upper[:v.coarsePoints(c)]}, true

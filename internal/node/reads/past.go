@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,6 +88,8 @@ func parsePastName(text string) (n pastName, ok bool) {
 type past struct {
 	line *line.Line
 	due  chan struct{} // has a value if KeepPast is not to wait
+	// termsBytes is the size of the terms in the last record that was made. The WAL has none of those.
+	termsBytes atomic.Uint64
 
 	mu      sync.Mutex
 	doubted map[pastName]bool
@@ -131,7 +134,7 @@ func (s *Service) notePublished(v *view) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	unkept := v.epoch - min(v.epoch, p.keptEpoch)
-	if unkept >= min(MostUnstoredEpochs, uint64(len(v.epochs)-1)) || unkept*uint64(len(v.holdings))*recordedCutBytes >= RunBytes || v.hearsay {
+	if unkept >= min(MostUnstoredEpochs, uint64(len(v.epochs)-1)) || unkept*(uint64(len(v.holdings))*recordedCutBytes+p.termsBytes.Load()) >= RunBytes || v.hearsay {
 		p.hurry()
 	}
 }

@@ -51,6 +51,12 @@ func (s *Service) saveTerms(shards []wire.SealedShard) (terms savedTerms) {
 			}
 		}
 	}
+	sizeBytes := 0
+	for i := range terms {
+		sizeBytes += len(terms[i].data)
+	}
+	// A start must derive the terms of each epoch that was not written, which costs far more than a file.
+	s.past.termsBytes.Store(uint64(sizeBytes))
 	return terms
 }
 

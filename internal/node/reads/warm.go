@@ -79,6 +79,9 @@ func (s *Service) Fill(idle func() bool) func() {
 		state *store.Version
 		pages []int
 	}
+	if s.starting.Load() {
+		return nil
+	}
 	var parts []part
 	v, records := s.view.Load(), int64(maxWarmedRecords)
 	for _, h := range v.holdings {

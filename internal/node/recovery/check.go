@@ -78,7 +78,8 @@ func (m *Manager) turnOf(c *Copy) int {
 	case state.Primary == m.config.Self:
 		return turnLed
 	case m.host.ProvenElsewhere(c):
-		return turnSpare + seat
+		// A shard that is handed back brings its readers and its terms, which would slow the other checks.
+		return turnSpare + len(state.Members) - 1 - seat
 	}
 	return turnSeated + seat
 }

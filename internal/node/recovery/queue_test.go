@@ -12,7 +12,7 @@ import (
 
 func TestTheOrderOfTheChecks(t *testing.T) {
 	f := newFake(t)
-	f.proven = []uint32{2, 5}
+	f.proven = []uint32{2, 5, 6}
 	shardOf := map[*store.Version]uint32{}
 	for i, state := range []wire.ShardState{
 		{Members: []wire.Peer{2, 3, 4}},
@@ -20,6 +20,7 @@ func TestTheOrderOfTheChecks(t *testing.T) {
 		{Members: []wire.Peer{2, 3, self}},
 		{Members: []wire.Peer{2, self, 3}},
 		{Members: []wire.Peer{2, 3, self}, Primary: self},
+		{Members: []wire.Peer{2, 3, self}},
 	} {
 		c, v := f.Add(replica.New(replicaHost{}, self, 1, uint32(i+1))), new(store.Version)
 		state.Shard, shardOf[v] = c.Shard(), c.Shard()
@@ -40,10 +41,10 @@ func TestTheOrderOfTheChecks(t *testing.T) {
 		jobs[0].Work()
 		classes, jobs = append(classes, jobs[0].Class), append(jobs[1:], jobs[0].Done()...)
 	}
-	if want := []uint32{5, 4, 3, 2, 1}; !slices.Equal(order, want) {
+	if want := []uint32{5, 4, 3, 6, 2, 1}; !slices.Equal(order, want) {
 		t.Errorf("got the order %v, want %v", order, want)
 	}
-	if want := []machine.Class{machine.Vital, machine.Vital, machine.Vital, machine.Upkeep, machine.Upkeep}; !slices.Equal(classes, want) {
+	if want := []machine.Class{machine.Vital, machine.Vital, machine.Vital, machine.Upkeep, machine.Upkeep, machine.Upkeep}; !slices.Equal(classes, want) {
 		t.Errorf("got the classes %v, want %v", classes, want)
 	}
 }
