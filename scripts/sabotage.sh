@@ -939,7 +939,7 @@ guard "an epoch's wait for its commit batches" internal/testing/sim TestATransac
 guard "counting a copy that awaits its commit batch" internal/testing/sim TestAMoveEndsThoughEvery \
 	internal/node/recovery/gaps.go 'c.AwaitsCommit() || ' ''
 
-guard "whole beats for a slow shard" internal/testing/sim TestShardsTooSlow \
+guard "whole beats for a slow shard" internal/testing/sim TestT10OffbeatsStarveNoSlowShard \
 	internal/node/pace/offers.go 'return epoch < o.slowUntil' 'return false'
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \

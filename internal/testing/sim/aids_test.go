@@ -259,7 +259,7 @@ func TestTheDeathOfAnAttesterThatLeadsNothingCostsLessThanAnEpoch(t *testing.T) 
 			c := coldScenario(t, l)
 			c.seals(hurryRest)
 			slowest := c.slowestWrite(at, c.nodes[1].stop)
-			if t.Log(slowest); slowest > 3800*time.Millisecond {
+			if t.Log(slowest); slowest > 3*time.Second {
 				t.Errorf("the slowest write took %v", slowest)
 			}
 		})

@@ -59,7 +59,7 @@ func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) (slowest tim
 	return slowest
 }
 
-// Times are simulated. Without a fault the slowest write takes 2.3 s.
+// Times are simulated. Without a fault the slowest write takes under 2 s.
 func TestAFaultCostsItsWritesLessThanAnEpoch(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*cluster){
@@ -77,7 +77,7 @@ func TestAFaultCostsItsWritesLessThanAnEpoch(t *testing.T) {
 				c := scenario(t, fiveByFive)
 				c.seals(hurryRest)
 				slowest := c.slowestWrite(at*time.Millisecond, func() { fault(c) })
-				if t.Log(slowest); slowest > 3800*time.Millisecond {
+				if t.Log(slowest); slowest > 3200*time.Millisecond {
 					t.Errorf("the slowest write took %v", slowest)
 				}
 			})
@@ -251,7 +251,7 @@ func TestOneBadLinkDoesNotSlowALaterFailover(t *testing.T) {
 	c.Run(2 * time.Second)
 	c.Blocked = nil
 	c.seals(hurryRest)
-	if slowest := c.slowestWrite(1750*time.Millisecond, c.nodes[0].stop); slowest > 3800*time.Millisecond {
+	if slowest := c.slowestWrite(1750*time.Millisecond, c.nodes[0].stop); slowest > 3200*time.Millisecond {
 		t.Errorf("the slowest write took %v", slowest)
 	}
 }
