@@ -1,6 +1,6 @@
 # Caches of proven pages
 
-These replace [mirrors](mirrors.md). Commit `8a6c371e` is the last release-like state that has those, and [docs/caches.md](../docs/caches.md) says what users see.
+These replace [mirrors](mirrors.md). Commit `8a6c371e` still has those, and [docs/caches.md](../docs/caches.md) says what users see.
 
 ## The problem
 
@@ -91,3 +91,13 @@ were stalled answered probes from its loop, and so seemed well. A cache now leav
 and the planner makes few: it takes caches away only when a quarter would do, and evenly.
 
 **Relief was refused in half of each beat** once seals came each second, since the planner counted epochs. `TestAShardGetsCachesAtOnceInEitherHalfOfABeat` has that.
+
+**Readers of ten epochs had each page sent whole for each**, since no state had it yet to build on. A miss in an older epoch now fetches the latest page first.
+
+**A shard that was only warm stayed late.** At 2,500 reads a second, on twelve full nodes, 2 to 7% of its reads were late throughout. We took the cause to be pages that were first read late, or had been given up between two reads.
+A home now fetches all its pages once three strips are missed, and pages are followed for 32 epochs.
+
+**A primary that is its own cache** would have replaced the opening of slots ahead of the seal, for a cluster with no node to spare. On six cores, at 100,000 reads and 10,000 writes a second, its worst 2 s had a p99 of 25 and 28 ms,
+which is what members had before. On two cores it was as good at one epoch, and had 620 ms against 129 at ten. It is in [research/owncache](../research/owncache/README.md).
+
+**Dividing the keys from a client's first read**, by a sample that grows, did not spare the caches of a crowd. They fetched 1,196 MB against 1,294, in one run each with nine caches. A small sample's error is as wide as a cache's share.

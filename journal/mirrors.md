@@ -1,5 +1,7 @@
 # Mirrors
 
+[Caches of proven pages](caches.md) have replaced these.
+
 ## The problem
 
 A full-size shard must serve 150,000 proofs a second from one-core machines within 10 s of turning hot. A mirror is a
