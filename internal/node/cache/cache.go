@@ -38,8 +38,8 @@ type Config struct {
 	Sealed func(epoch uint64, key []byte) (Replica, error)
 	// MemoryBytes returns how much the cache may hold.
 	MemoryBytes func() int64
-	// Simulated says that readers are jobs of a simulation, and so must not block on a channel.
-	Simulated bool
+	// Within is wait.Within. It is nil if readers are jobs of a simulation, and so must not block on a channel.
+	Within func(time.Duration, func()) bool
 }
 
 // A Cache is a node's pages of other nodes' shards.

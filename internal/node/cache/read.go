@@ -12,7 +12,6 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/proving"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file makes proofs from the cache's pages. Any goroutine may call what it has.
@@ -91,24 +90,22 @@ const longestWait = 3 * needLife
 // A Wait ends when a fetch does, in success or not. The zero Wait has ended.
 type Wait struct {
 	done  chan struct{}
-	polls machine.Env // unless nil, its Sleep is the only way to wait
+	cache *Cache
 }
 
 // Wait blocks until then, which is a few seconds at most.
 func (w Wait) Wait() {
-	if w.polls == nil && w.done != nil {
-		select {
-		case <-w.done:
-		case <-time.After(longestWait):
-		}
-	}
-	for waited := time.Duration(0); w.polls != nil && waited < longestWait; waited += time.Millisecond {
+	for waited := time.Duration(0); w.done != nil && waited < longestWait; waited += time.Millisecond {
 		select {
 		case <-w.done:
 			return
 		default:
-			w.polls.Sleep(time.Millisecond)
 		}
+		if within := w.cache.cfg.Within; within != nil {
+			within(longestWait, func() { <-w.done })
+			return
+		}
+		w.cache.env.Sleep(time.Millisecond)
 	}
 }
 
@@ -126,10 +123,7 @@ func (c *Cache) Fetch(cut *Cut, key []byte) Wait {
 	if first {
 		c.env.Post(c.takeInbox)
 	}
-	if c.cfg.Simulated {
-		return Wait{w.done, c.env}
-	}
-	return Wait{done: w.done}
+	return Wait{w.done, c}
 }
 
 // opening returns e's whole opening under a cut, with the A's in room.
