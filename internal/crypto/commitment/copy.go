@@ -42,7 +42,12 @@ type copies struct {
 
 // Copy returns what other replicas need to open the state after batch seq, and
 // whether that state was prepared.
-func (p *Prover) Copy(seq uint64) (Copy, bool) {
+func (p *Prover) Copy(seq uint64) (Copy, bool) { return p.copyOf(seq, p.seals.Load()%wholeEvery == 0) }
+
+// WholeCopy is Copy for replicas that may have no terms to amend.
+func (p *Prover) WholeCopy(seq uint64) (Copy, bool) { return p.copyOf(seq, true) }
+
+func (p *Prover) copyOf(seq uint64, whole bool) (Copy, bool) {
 	all := *p.versions.Load()
 	i, found := search(all, seq)
 	if !found {
@@ -50,7 +55,7 @@ func (p *Prover) Copy(seq uint64) (Copy, bool) {
 	}
 	v := all[i].version
 	c, base := Copy{Seq: seq, Span: uint32(v.span)}, []Point(nil)
-	if j, found := search(all, p.sealed.Load()); found && j < i && p.seals.Load()%wholeEvery != 0 && len(all[j].version.upper) == len(v.upper) {
+	if j, found := search(all, p.sealed.Load()); found && j < i && !whole && len(all[j].version.upper) == len(v.upper) {
 		c.Base, base = all[j].version.data(), all[j].version.upper
 	}
 	if v.live != nil {

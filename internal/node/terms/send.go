@@ -21,12 +21,23 @@ type outgoing struct {
 
 var outgoingTo = peers.NewLocal[outgoing]()
 
+// firstSent is the first batch whose terms this node has sent in a generation.
+var firstSent = shards.NewLocal[struct{ generation, seq uint64 }]()
+
 // Send follows the computing of a shard's batches.
 func (u *Supply) Send(s *shards.Shard, seq uint64) {
 	if !s.Leads() {
 		return
 	}
-	c, prepared := s.Prover.Copy(seq)
+	// After a start the backups have nothing to amend, until a batch of the generation is sealed.
+	first, copyOf := firstSent(s), s.Prover.Copy
+	if first.generation != s.State().Generation {
+		first.generation, first.seq = s.State().Generation, seq
+	}
+	if s.State().Cut.Seq < first.seq {
+		copyOf = s.Prover.WholeCopy
+	}
+	c, prepared := copyOf(seq)
 	for _, id := range s.State().Members {
 		if p := u.peers.Get(id); prepared && p != nil && !u.peers.Silent(p) {
 			outgoingTo(p).Shards = append(outgoingTo(p).Shards, wire.ShardTerms{Shard: s.Shard(), Copy: wire.TermsCopy(c)})

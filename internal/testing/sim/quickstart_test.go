@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
@@ -104,4 +105,25 @@ func TestAShardIsHandedBackOnlyAfterItsCheck(t *testing.T) {
 	}
 	c.writeGap = 0
 	c.finish()
+}
+
+func TestBackupsHaveTermsFromTheFirstSealAfterAPowerCut(t *testing.T) {
+	c := scenario(t, oneShard)
+	for _, p := range c.nodes {
+		p.slowStore(time.Minute) // So the start has a sealed batch to replay.
+	}
+	c.put(keyName(1))
+	for _, p := range c.nodes {
+		p.stop()
+		p.slowStore(0)
+		p.resume()
+	}
+	c.startWriting(c.interval / 8)
+	c.put(keyName(1))
+	w := c.put(keyName(1))[0]
+	for _, p := range c.nodes {
+		if c.proves(p, w); p.node().Reads().Counts().SlowOpenings > 0 {
+			t.Errorf("%v derived the terms", p.ID)
+		}
+	}
 }
