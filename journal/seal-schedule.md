@@ -79,6 +79,9 @@ Interim seals had been rare, so much code counted epochs to mean time. Each plac
 | How long an appeal has waited | Primaries lost their shards in half the time |
 | The root log on nodes, and the sealers' caches of tables | They covered half the time |
 
+One more place assumed that no seal comes between two plans. The planner learned of a split by seeing it reserved, but one can now be reserved on a beat and sealed on its offbeat.
+The lower half of a log then still counted as growing, and was split again. `TestAppendsLeaveFullShardsAndPagesGrowWhenNumbersRunOut` showed that. The planner now goes by the epoch of the split.
+
 A notice listed each interim seal of the last 76 beats, and now has them as runs. Released clients count beats nowhere, and their tests pass against a busy registry with the default interval.
 A registry whose beats are a second apart or less has no offbeats. With a threshold of 2 s instead, an interval of 1.5 s would have answered more slowly than the default.
 

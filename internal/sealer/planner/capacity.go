@@ -90,7 +90,7 @@ func (r *round) weighPaces() {
 			// Evening out compares it with the nodes that take its shards, as they will be afterwards.
 			gain := min((h.leads-wanted)/meanLeads/float64(r.backupsOf(h)), maxGain)
 			p.handicap, p.changedAt = max(p.handicap, min(1+tolerance+gain-wanted/meanLeads, maxHandicap)), r.state.Epoch
-		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && r.state.Epoch >= p.forgiveFrom:
+		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && r.beat >= p.forgiveFrom:
 			p.handicap = max(0, p.handicap-r.interval.Seconds()/forgiveTime.Seconds())
 			p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
 		}

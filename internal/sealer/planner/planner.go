@@ -40,6 +40,7 @@ type Planner struct {
 
 	first, last   uint64 // the run of epochs that it has planned for, with no long gap
 	lastUnixMilli int64
+	previous      uint64  // the epoch of the plan before the last
 	beat          uint64  // rises by one with each beat
 	earlier       int     // its plans in that run before the last, which interim seals do not hasten
 	trends        []trend // by shard number; nil before the first plan
@@ -68,9 +69,9 @@ func New(settings wire.Settings, shape scheme.Shape) *Planner {
 func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Change {
 	// Interim seals come without a plan, and are no gap.
 	if p.trends == nil || state.BeatsSince(p.last) > settleEpochs && time.Duration(state.UnixMilli-p.lastUnixMilli)*time.Millisecond > settleEpochs*p.interval {
-		p.first, p.earlier, p.trends = state.Epoch, 0, make([]trend, len(state.Shards))
+		p.first, p.previous, p.earlier, p.trends = state.Epoch, state.Epoch, 0, make([]trend, len(state.Shards))
 	} else {
-		p.earlier++
+		p.previous, p.earlier = p.last, p.earlier+1
 	}
 	p.beat += state.BeatsSince(p.last)
 	p.last, p.lastUnixMilli = state.Epoch, state.UnixMilli

@@ -56,9 +56,8 @@ type trend struct {
 	needs        [steadyEpochs]float64 // the capacity that it needed in each of the last epochs
 	lastEasyRoom float64
 
-	splitTo     uint32 // the number that was reserved for it at the last round
 	splitEpochs uint64 // for which a split has been reserved
-	splitAfter  uint64 // the epoch before which none is tried again
+	splitAfter  uint64 // the beat before which none is tried again
 
 	mergeEpochs, mergeAfter uint64 // the same for a merge
 	mostRecords             uint64
@@ -251,15 +250,21 @@ func (r *round) surveyShards() {
 
 // followChanges carries the trends over the splits and moves that have ended.
 func (r *round) followChanges() {
+	// A split may be reserved on one beat and sealed on its offbeat, so that no plan sees it under way.
+	uppers := map[string]*ledger.Shard{}
+	for _, s := range r.state.Shards {
+		if s.InRoot() && s.FirstEpoch > r.previous {
+			uppers[string(s.Lo)] = s
+		}
+	}
 	for number, s := range r.state.Shards {
 		if t := &r.trends[number]; s != nil {
-			if t.splitTo != 0 && r.state.Shard(t.splitTo) != nil {
+			if upper := uppers[string(s.Hi)]; upper != nil && s.InRoot() && s.SplitEpoch == upper.FirstEpoch {
 				if len(s.Caches) > 0 {
 					t.surgeLeft = surgePlans
 				}
-				r.trends[t.splitTo] = t.divide()
+				r.trends[upper.Shard], t.splitEpochs = t.divide(), 1
 			}
-			t.splitTo = s.SplitTo
 		} else if t.reports > 0 || t.successors != nil {
 			*t = trend{} // Its number is spare again.
 		}
