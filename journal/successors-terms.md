@@ -27,3 +27,16 @@ The keys of the slots are not checked again, as they are when terms are made fro
 Most of what is left is two pairings, which the shards of a job share.
 
 **What it does not cover.** After a power cut nobody has a copy, so each primary still makes its terms from nothing. Neither does a backup that has missed a copy, until the next whole one, which comes with every sixteenth seal.
+
+## On real processes
+
+Four one-core nodes shared three cores, with 64 shards of about 3,300 slots and 3,000 writes a second. These are the slowest writes of three kills and one freeze, in seconds.
+The host was heavily loaded, and the faults' places in the beat were not controlled, so the table shows no gain from the terms alone.
+
+| | Kills | Freeze |
+|---|---|--:|
+| The old schedule | 2.5, 2.4, 2.5 | 3.5 |
+| [A seal each second](seal-schedule.md) | 2.3, 1.9, 2.9 | 2.7 |
+| That, with a successor's terms | 2.0, 2.6, **5.4** | 2.4 |
+
+In the run of 5.4 s, 23% of the writes were late, which is more than the killed node led for that long. The host then had several times more runnable threads than cores. We did not show that this was the cause.

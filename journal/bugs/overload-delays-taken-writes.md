@@ -33,3 +33,6 @@ The wait only moves to the publisher, who then waits longer in all. So that was 
 **Test.** That test, unchanged. `scripts/bench.sh backfill` times a light publisher on real processes.
 
 **What is left.** The wait of a lone publisher, and that of writes under kept history, which took up to 8.3 s. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+
+**With [a seal each second](../seal-schedule.md),** the narrowing is gone, and every publisher has the wide window. In the model, that test passes within 3 s with it, where it took 3.66.
+Kept history at 20,000 a second had a p99 of 1.9 s, from 3.4. Neither a lone publisher past the peak nor a light one beside a backfill has been timed on real processes since, so this stays open.

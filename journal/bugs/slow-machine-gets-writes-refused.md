@@ -23,3 +23,6 @@ Each stall was too short to shun the node for, and hedges are rationed. The clie
 "reads leave a node that keeps stalling" in `js/test/traffic.test.js` tests that on a simulated clock. Real processes were not timed.
 
 **What is left.** The late writes: 1 to 3% in the worst 4 s of those runs, and the slowest took 4.5 s. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+
+**With [a seal each second](../seal-schedule.md),** no write was late beside a node that was stopped for 80 ms in every 100. The slowest took 1.9 s at 1,500 and at 6,000 a second, from 4.4 and 3.0 s, in one run each.
+The busy loops near the peak have not been timed again, so this stays open.
