@@ -12,7 +12,9 @@ the machines were then about 90% busy or stolen, and copied 20 to 30 MB a second
 
 The busiest nodes skipped that pause for the main round, and a copy's receiver never paused by itself. [Both now do](../giving-way.md).
 
-**Test.** `TestTheBusiestNodesPauseCopiesForTheirMainRoundToo` and `TestACopyEndsBesideBatchesThatNeverDo`.
+Those pauses are gone. Both ends of a copy are now [upkeep](../scheduler.md), which gets the free cores and otherwise 15% of the time.
+
+**Test.** `TestEachClassHasItsShareAndWhatIsLeft` and `TestUpkeepGoesOnBesideBatchesThatNeverEnd`.
 
 **Cost.** Copies take longer on busy nodes, by how much was not measured.
 

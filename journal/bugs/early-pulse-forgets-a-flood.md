@@ -9,6 +9,6 @@ Found by: the simulation, when another change moved its timing
 
 **Fix.** It measures only over a whole interval.
 
-**Test.** The same, which now passes for all 30.
+**Test.** The same then passed for all 30. It went with [the pace that it tested](../scheduler.md). `TestAShardOverrunsANodeOnlyIfItsReadsAreMostOfTheWork` still has the early pulse.
 
 **Cost.** None.

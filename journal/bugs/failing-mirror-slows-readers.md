@@ -12,4 +12,4 @@ It was not run on real processes.
 
 **Cost.** A copy that takes longer then competes with the readers. The planner still keeps such a mirror, and counts it as capacity.
 
-**Test.** `TestReadersDoNotGiveWayForEverToAMirrorWhoseCopiesFail`. Its first draft failed for another reason: its few reads had the planner dismiss the mirrors and grant them again every 11 s.
+**Test.** None is left. Readers now give way only to [jobs that wait for a core](../scheduler.md), and never to a copy as such.

@@ -10,11 +10,13 @@ Found by: all three runs of the full size
 followed doubled the rate of seals. Nodes that caught up from a learner were sent whole shards. Lookups also starved the sealers' log.
 
 **A partial fix.** A strained node [orders its work](../recovery-under-load.md). The tests are in `internal/testing/sim/strain_test.go`, with `TestCatchingUpFromANewCopyDoesNotCopyTheShard`
-and `TestARationTurnsAwayOnlyACrowdOfColdReads`. Each covers one cause. The collapse itself was reproduced only by hand, with real processes.
+and `TestOnlyColdReadsAreTurnedAwayOnceTheyHaveHadTheirShare`. Each covers one cause. The collapse itself was reproduced only by hand, with real processes.
 
 **That was not enough.** With those changes, 60 machines regained the limits in one run, after about 270 s. At [the full size on slower machines](../full-size.md#the-third-faults), which missed the limits even without a fault,
 the sealers kept their leader and nothing was lost. But the slowest write took 215 s. After seven minutes 62% of the acknowledgements were late, and 3,000 shards a minute still failed over.
 [Copies](copies-make-acknowledgements-late.md) for machines that stay off also keep some writes late.
+
+**Checks and batches now have a share** that reads cannot take, from [one scheduler](../scheduler.md).
 
 **The failovers are now bounded** by [one rule](../succession.md), in format 5. `TestFailoversDoNotFeedThemselves` shows their storm in a simulation of 12 nodes, and fails without the rule. The full size has not been run since, so the bug stays open.
 `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

@@ -7,4 +7,6 @@ Test: `TestKnownOneLoadMakesNoOtherLate`, where it may not show
 **How it shows.** Ten nodes, three sealers and a mixed load shared six cores. At 2,275 keys a second, up to 1.1% of a stream's reads took over 25 ms, which failed
 [one cell of the benchmark](../recovery-benchmark.md#results). At 5,600 it was up to 3.6%. It needs no fault: 1.5% of some kind of request were late at 5,077 without one.
 
-**Cause.** It was not traced. All nodes compute their offers at the same moment, and then their commit batches, so reads probably wait for a core. No fix was tried.
+**Cause.** It was not traced. All nodes compute their offers at the same moment, and then their commit batches, so reads probably wait for a core.
+
+**What was done.** With [one scheduler](../scheduler.md#what-each-part-gains), 1.1 to 1.7% of the reads were late at 7,000 keys a second, against 1.4 to 2.4%. That is still over the limit.
