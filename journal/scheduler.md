@@ -57,7 +57,7 @@ So reads keep 60% beside batches, and 30% beside vital upkeep. Those of hot and 
 
 **Overdue batches starved the checks.** At first only batches stopped yielding. After a power cut they are always overdue, and the checks then got a sixth of their share: 9 to 10% of the CPU on twelve dense nodes.
 Now all classes stop together. In the same change vital jobs got their spare turn, and upkeep stopped paying for its waits for a core. On one core, beside a program that took a quarter of it,
-the checks then had 30% while they were vital, where they had had 10 to 13% in their second 4 s without that program.
+the checks then had 30% while they were vital, against 10 to 13% in earlier runs. Those had twice the load and no such program, so that is weak evidence.
 
 **A recovering replica checked old cuts that it could not serve.** We had dropped the refusal of those while a node starts. That took 22% of the CPU, and it is back.
 
@@ -67,12 +67,15 @@ the checks then had 30% while they were vital, where they had had 10 to 13% in t
 |---|---|---|---|
 | The first version, whole | A power cut on one core: until every replica was ready | 24 s | 14 s |
 | | The checks' share of the core in the second 4 s | 28% | 40% |
-| | Until the limits were back | About 26 s | About 28 s |
+| | Until the steady load's reads kept their limit | About 25 s | About 27 s |
 | The gate | 40,000 reads a second of a hot shard on one core, beside 2,500 writes: late acknowledgements | 61, 62% | 0.4, 0.3% |
 | | Refused writes | 22,700, 25,100 | 0, 0 |
 | | Hot reads served, a second | 18,800, 18,200 | 10,300, 7,100 |
 | | Other readers' late reads | 7.1, 6.4% | 7.1, 8.8% |
 | The first version, whole | Transactions on ten nodes and six quiet cores, 7,000 keys a second: late reads | 2.4, 2.2, 1.4% | 1.4, 1.7, 1.1% |
+
+One of three nodes, each with a core of its own, was wiped. At 7,000 writes a second it was whole after 9 s, with no late acknowledgement and 0.13% late reads. At 15,000 that took 15 s, with 0.7% and 7.6%.
+When it was away for a minute at that rate, 7.6% of the acknowledgements were late, most of them before its return. Other programs used the same cores in those two runs, and reads missed their limit before the fault.
 
 **A scheduler orders work, and does not remove it.** After a start, batches and reads find no page in memory, and cost about twice as much. A core that was half busy is then full, whatever the order.
 

@@ -1117,6 +1117,18 @@ guard "strain: a learner's patience" internal/testing/sim TestALearnerGivesWay \
 guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
 	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''
 
+guard "strain: the gate of reads" internal/node/api TestReadsBeyondTheirShare \
+	internal/node/api/shed.go 'retryAfter := s.Gate().Enter()' 'retryAfter := time.Duration(0)'
+
+guard "strain: the share of upkeep" internal/sys/sched TestEachClassHasItsShare \
+	internal/sys/sched/turns.go 'case ts.upkeepDebt <= 0:' 'case false:'
+
+guard "strain: the low priority of hot reads" internal/sys/sched TestAFloodOfLowPriority \
+	internal/sys/sched/gate.go 'g == nil || g.await(&g.low) == 0' 'true'
+
+guard "strain: the hot shards' giving way" internal/node/reads TestAHotShardsReadsGiveWay \
+	internal/node/reads/lines.go '(h == nil || h.isHot()) }' 'h == nil }'
+
 guard "strain: the ration of cold reads" internal/node/reads TestOnlyColdReadsAreTurnedAway \
 	internal/node/reads/cut.go '!s.cfg.Gate.EnterLow()' 'false'
 

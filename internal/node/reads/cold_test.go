@@ -9,7 +9,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 	"github.com/shardroot/shardroot/internal/sys/machine"
-	"github.com/shardroot/shardroot/internal/sys/priority"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
@@ -25,17 +24,8 @@ func TestOnlyColdReadsAreTurnedAwayOnceTheyHaveHadTheirShare(t *testing.T) {
 	restart(c, n)
 	latest := c.Seal(put("a", "new"))
 	end := jobs.Starve(machine.Batch)
-	for !jobs.Gate().Holding() {
-		time.Sleep(time.Millisecond)
-	}
 	wantRead(t, c, n, epochs[0], "a", "0")
-	for jobs.Gate().EnterLow() {
-		watch := jobs.Gate().Begin()
-		for end := priority.OwnCPU() + 150*time.Millisecond; priority.OwnCPU() < end; {
-			continue
-		}
-		watch.End(0, true)
-	}
+	spendLow(jobs.Gate())
 	_, err := n.Reads.Key(nil, epochs[1], []byte("a"))
 	if refusal, ok := errors.AsType[*httpwire.Error](err); !ok || refusal.Code != httpwire.Unavailable {
 		t.Errorf("a cold read got %v, want a refusal", err)
