@@ -1093,7 +1093,7 @@ guard "a rival's right to an appealed part's key" internal/testing/sim TestNoApp
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/intake/admit.go 'sourceOf(t) == fromBackup' 'sourceOf(t) > fromBackup'
 
-guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
+guard "strain: the priority of overdue batches" internal/sys/sched TestTheLagIs \
 	internal/sys/sched/turns.go 'ts.lag > overdueLag' 'false'
 
 guard "appeals: the receipt for a round's offers" internal/testing/sim TestOnlyThePrimaryThatStalls \
@@ -1130,7 +1130,8 @@ guard "strain: the hot shards' giving way" internal/node/reads TestAHotShardsRea
 	internal/node/reads/lines.go '(h == nil || h.isHot()) }' 'h == nil }'
 
 guard "strain: the ration of cold reads" internal/node/reads TestOnlyColdReadsAreTurnedAway \
-	internal/node/reads/cut.go '!s.cfg.Gate.EnterLow()' 'false'
+	internal/node/reads/cut.go '!s.cfg.Gate.EnterLow()' 'false' \
+	internal/node/reads/open.go 's.giveWay(t)' 'nil'
 
 guard "strain: the trail after a restart" internal/node/store/versions TestAPartialVersionAgrees \
 	internal/node/store/versions/retrace.go 'if !due ||' 'if true || !due ||'

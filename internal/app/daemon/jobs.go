@@ -49,8 +49,8 @@ func (j *jobs) Do(class machine.Class, piece func()) {
 	j.sched.Do(class, piece)
 }
 
-// metrics says where a node's cores have gone.
-func (j *jobs) metrics() []api.Metric {
+// jobMetrics says where a node's cores have gone.
+func (j *jobs) jobMetrics() []api.Metric {
 	cpu, lag := j.sched.Stats()
 	used := func(name string, class machine.Class) api.Metric {
 		return api.Metric{Name: "job_cpu_seconds_total", Help: "CPU time of the jobs of a class.", Counter: true, Value: cpu[class].Seconds(), Labels: map[string]string{"class": name}}

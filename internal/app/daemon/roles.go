@@ -80,7 +80,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		Stuck: func() bool { return n.Status().Stuck },
 		Metrics: func() []api.Metric {
 			serving := api.Metric{Name: "serving_seconds", Help: "Time since this start opened the node's disk.", Value: time.Since(opened).Seconds()}
-			return slices.Concat(p.metrics(), p.hostMetrics(disk), p.env.jobs.metrics(), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()), []api.Metric{serving})
+			return slices.Concat(p.metrics(), p.hostMetrics(disk), p.env.jobMetrics(), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()), []api.Metric{serving})
 		},
 	})
 	return n, nodeSite{webui.Wrap(site), site}, nil
