@@ -10,11 +10,11 @@ import (
 // in the machine's network for a tenth of a second, and its reads behind them. So each
 // stream to a large registry has a slot, and asks its node to answer that much later.
 const (
-	slotLength = 120 * time.Microsecond
+	slotLength = 160 * time.Microsecond
 	// Delays are multiples of slotStep, so that a node answers many streams when it wakes.
 	slotStep = 5 * time.Millisecond
 	// Beyond maxAnswerDelay the slots begin again, since acknowledgements would be too late.
-	maxAnswerDelay = 360 * time.Millisecond
+	maxAnswerDelay = 480 * time.Millisecond
 )
 
 // answerSlots belongs to the process, whose clients share one network.

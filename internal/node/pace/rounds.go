@@ -20,6 +20,9 @@ const (
 	transitPercent = 8
 	// Answers may wait for company until answerPercent.
 	answerPercent = 30
+	// Light nodes of a large registry share machines and clients, which the notices keep busy until crowdFirstPercent. So their rounds
+	// take up the rest of the gap, though the last miss its seal, and the answers to those that made it may wait until crowdAnswerPercent.
+	crowdFirstPercent, crowdLastPercent, crowdAnswerPercent = 25, 97, 70
 )
 
 // manyWrites in a beat take the cores far longer than the fixed work of its epochs does.
@@ -63,6 +66,7 @@ type Rounds[S any] struct {
 	openBytes int64
 	tookBytes int64 // since the last round began
 	parts     bool
+	crowded   bool
 
 	// The round takes the first shards of the queue.
 	shards, taken   int
@@ -88,6 +92,11 @@ func (r *Rounds[S]) Capacity() int {
 // HasParts tells r whether parts of transactions wait. All nodes then begin their rounds together, since
 // a transaction that came between two of those would be offered in vain.
 func (r *Rounds[S]) HasParts(has bool) { r.parts = has }
+
+// InCrowd tells r whether the registry is large, and the node has only plain writes to do, with no trouble.
+func (r *Rounds[S]) InCrowd(is bool) { r.crowded = is }
+
+func (r *Rounds[S]) spreadsOut() bool { return r.crowded && r.Plain() }
 
 // Took counts a write that waits in a shard.
 func (r *Rounds[S]) Took(shard S, in *Intake, bytes int) {
@@ -125,6 +134,8 @@ func (r *Rounds[S]) Passed() bool { return r.again || r.phase != Opening }
 func (r *Rounds[S]) offset() time.Duration {
 	if r.parts {
 		return r.percent(firstPercent)
+	} else if r.spreadsOut() {
+		return r.percent(crowdFirstPercent) + time.Duration(r.place*float64(r.percent(crowdLastPercent-crowdFirstPercent)))
 	}
 	return r.percent(firstPercent) + time.Duration(r.place*float64(max(0, r.percent(lastPercent-firstPercent)-r.spread)))
 }
@@ -159,8 +170,16 @@ func (r *Rounds[S]) RestsUntil() time.Duration {
 	return r.pointAt + r.offset()
 }
 
-// AnswerBy returns until when the answers of the last seal may wait.
-func (r *Rounds[S]) AnswerBy() time.Duration { return r.pointAt + r.percent(answerPercent) }
+// AnswerBy returns until when the answers of the last seal may wait, given whether some batch may have waited for two.
+func (r *Rounds[S]) AnswerBy(delayed bool) time.Duration {
+	if r.spreadsOut() && !delayed {
+		return r.pointAt + r.percent(crowdAnswerPercent)
+	}
+	return r.pointAt + r.percent(answerPercent)
+}
+
+// ForNextSeal reports whether the round is too near the end of its gap to count on that seal.
+func (r *Rounds[S]) ForNextSeal() bool { return r.offset() > r.percent(100-3*transitPercent) }
 
 // A light backup does the batches that it has kept at a time of its own, from companyPercent of a gap to companySpread later.
 const companyPercent, companySpread = 45, 25

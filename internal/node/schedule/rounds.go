@@ -32,15 +32,18 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 		}
 		placeOf(s).expectedSeq = 0
 	}
-	if sc.lateBatches += uint64(missed); missed > 0 {
+	if missed > 0 && !sc.rounds.ForNextSeal() {
+		sc.lateBatches += uint64(missed)
 		sc.company.impatientTo = sc.env.Now() + impatientGaps*sc.session.Settings().SealGap()
 	}
 	sc.sealedAt = sc.env.Now() - age
 	sc.rhythm.sealed(m.Interim, age)
 	sc.rounds.Sealed(sc.sealedAt, sc.env.Now())
 	sc.enter(pace.Opening)
+	sc.rounds.InCrowd(m.Standby && !sc.reshaping && len(sc.rescue.shards) == 0)
 	sc.restsUntil.Store(int64(sc.rounds.RestsUntil()))
-	sc.answerBy.Store(int64(sc.rounds.AnswerBy()))
+	sc.answerBy.Store(int64(sc.rounds.AnswerBy(sc.missed || missed > 0)))
+	sc.missed = missed > 0
 }
 
 // Due returns when Tick or TickRescue will have something to do.

@@ -70,6 +70,7 @@ type Schedule struct {
 	rescue               rescue
 	company              company
 	closed               bool // some batch, since the last call of Keeps
+	missed               bool // some batch has missed the last seal
 	restsUntil, answerBy atomic.Int64
 	batches, lateBatches uint64
 }
