@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -326,5 +327,28 @@ func TestAHalfBusyNodeMakesUpForAPause(t *testing.T) {
 		if got := m.run(3, perSecond); got.longest > 2850*time.Millisecond || got.heldBack {
 			t.Errorf("with a pause at %v: got %+v, want no write to be late and no sender to wait", at, got)
 		}
+	}
+}
+
+func TestACrowdOfLightNodesLeavesOnlyTheNoticesTimeFree(t *testing.T) {
+	var tenths [10]int
+	for node := range 30 {
+		r, now := NewRounds[int](NewSpeed(interval, 1), gap, 2000+node), time.Duration(0)
+		r.InCrowd(true)
+		for r.Sealed(0, 0); r.Phase() == Opening; now += time.Millisecond {
+			r.Take(now, nil)
+		}
+		tenths[now*10/gap]++
+		// The oldest write has waited for a gap before the round, and a second seal if the round was too late for the first.
+		slowest := 2*gap - now + r.AnswerBy(false)
+		if r.ForNextSeal() {
+			slowest = max(slowest, 3*gap-now+r.AnswerBy(true))
+		}
+		if slowest > 2*gap+gap*6/10 {
+			t.Errorf("with a round at %v, a write may wait %v", now, slowest)
+		}
+	}
+	if tenths[0]+tenths[1] > 0 || slices.Max(tenths[:]) > 6 || slices.Min(tenths[2:]) == 0 {
+		t.Errorf("the tenths of a gap have %v of a machine's rounds", tenths)
 	}
 }
