@@ -134,7 +134,7 @@ A later profile of twelve small nodes and five sealers was flat, and nearly all 
 
 So even with no pulse, ping or check-in at all, the gain would be under a fifth, and fewer of them would slow a failover. Instead pulses, pings and the check of the data folder now fall on
 the quarter seconds of the time of day, so that they reach a node together. In 18 pairs of epochs, in turns, the old timing took 0.89 to 1.19 times the CPU, with a median of **1.02, which is within the noise**.
-The nodes' transport fell from 7.8 to 5.6% in one pair of profiles. We had estimated 5% in all.
+The nodes' transport fell from 7.8 to 5.6% in one pair of profiles. We had estimated 5% in all. With 30 nodes on a machine this [made reads late](quiet-nodes.md#late-reads), so nodes now have offsets.
 
 With all the other speed work of 031fc70a, the shape sealed 5,031, 5,395 and 5,494 writes for each CPU-second, in turns with 3,922, 3,618 and 5,093 for b9282241.
 **That is 1.28, 1.49 and 1.08 times, so two pairs of three miss the target of 1.3.**

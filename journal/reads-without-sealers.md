@@ -53,7 +53,7 @@ because one member of each shard kept running. The runs above show the one cause
 
 - A shard cannot be proven at an epoch whose notice reached none of its members. A client that has seen that epoch elsewhere is refused until a sealer is back.
 - A node that kept running does not take its peers' notices. It would judge writes by an epoch whose revocations it lacks.
-- The openings of past epochs and the root log's hashes [were not synced](bugs/last-epochs-need-a-sealer.md). Now a power cut loses only those that were still in memory, as they are for about a second.
+- The openings of past epochs and the root log's hashes [were not synced](bugs/last-epochs-need-a-sealer.md). Now a start has them from its files and the WAL, but for the last minute of a [dormant node](quiet-nodes.md#prices).
 - While whole machines are dead, about one read of a named epoch in a hundred takes 200 ms, with or without sealers. That is the client's shortest wait before it asks another node for such a read.
 
 ## Smaller rules

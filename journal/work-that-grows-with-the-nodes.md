@@ -59,7 +59,9 @@ In `BenchmarkEveryMachineAsks`, 1,000 machines' questions about one survey took 
 | A forwarded read, or a batch that is gathered | 24 nodes for a key, within 7 s. They ask nobody else |
 | A refusal | It names 12 nodes. A redirect probes only those |
 | Readers' questions to sealers: old cuts, roots, tiles, the clocks' steps | 48 at once from a node. A sealer works on past cuts with at most half of its cores |
-| A tile beyond a node's log | One question for the newest root, and four such requests at once |
+| A tile beyond a node's log | A few questions for the newest root at once, and then one in 2 ms times N |
+| A node that is read while roots are late | If its peers have no later epoch either, it asks for the newest once in 2 ms times N, which makes 500 a second in all. One that is cut off still asks each second |
+| The status for `/metrics` | A sealer uses one again for many times as long as it took to get |
 | An inquiry about outcomes | No question to another node, and eight an epoch to the sealers |
 | A statement | It comes in the notice, with log S hashes for each of the node's shards |
 | An annex | One fetch and one sync on each node when it changes, and never more than one for a notice. It does not change from epoch to epoch, and grows with the archives and not the nodes |
@@ -79,11 +81,9 @@ In `BenchmarkEveryMachineAsks`, 1,000 machines' questions about one survey took 
 
 ## What is left
 
-These grow with the nodes or the clients, and not with the square. They need cheaper idling. [Retries have since got a budget](retry-budget.md), which bounds the dials and slows the fetches of maps.
+These grow with the nodes or the clients, and not with the square. [Idling has since become cheaper](quiet-nodes.md). [Retries have since got a budget](retry-budget.md), which bounds the dials and slows the fetches of maps.
 
 - One client with 400 requests a second dials 9,000 times a second while the servers are off.
-- While roots are late, each node that is being read asks for the newest once a second, and tries every sealer until one answers. That is up to 30,000 calls a second, and a handshake for each node's first. It is how a node that is cut off
-  learns that it is behind, so asking less often would make its answers older. With the search gone, 3,000 nodes recovered despite it. Nobody has tried 30,000.
 - A node dials a dead peer again every 0.2 to 0.4 s, for as long as it has something to send.
 - A Go client whose reads keep failing fetches the whole map from a seed every 3 s. The TypeScript publisher always fetches it whole, in JSON.
 - Each node keeps the whole map, in memory and on disk. A sealer goes through the whole map for each version from which it is asked for changes, one at a time.

@@ -10,6 +10,7 @@ Found by: the authors, by reading
 **Cause.** Only the sealers have such a notice, [as the design says](../reads-without-sealers.md#what-remains). Nodes wrote the openings and hashes, but as a cache that they never synced.
 
 **What is fixed.** Those files are now synced as they are written, which is normally within a second of the notice. The newest notice is in the WAL.
+Later they came to be written [many epochs at once](../quiet-nodes.md), and a start takes the rest from the notices in the WAL. A [dormant node](../../docs/protocol.md#without-sealers) logs only one notice in 32 beats.
 
 **What is left, and why.** A shard's opening depends on the commitments of all shards, which only the sealers gather. If no notice arrived, no member has it, and in the test no node even has the signed root.
 Showing a root only once every shard has confirmed its opening would prevent that, but one shard that is down would then stop all roots. [The argument](../look-alikes.md#the-last-epoch-without-sealers) also has the price of the one way out.
@@ -21,4 +22,4 @@ then hears of 51, and cannot copy that cut from the two members that are still a
 We had it answer at the epoch before, as a late replica does. That failed too: it keeps only the newest notice of each shard, and so has lost the opening of epoch 50.
 Members could also hand out a version that they have computed but not seen sealed. That was not built, since it fails for a cut with parts of transactions, which are applied only after the notice.
 
-**Cost.** Four more fsyncs in each epoch on each node, for which no read or write waits. Their effect on the disk's other work was not measured.
+**Cost.** At first four more fsyncs in each epoch on each node, for which no read or write waited.
