@@ -208,16 +208,24 @@ func TestAFileOfALaterVersionStopsTheStart(t *testing.T) {
 	}
 }
 
+// A node that has never been a keeper writes a root only now and then, and has the later ones once its WAL is replayed.
 func TestTheNewestRootIsShownFromTheStart(t *testing.T) {
-	b := newBench(t, 1)
-	for epoch, root := range []string{"", "one", "two", "three"} {
-		b.Machine.(*keeping.Service).Store(keeping.Root{Epoch: uint64(epoch), Signed: []byte(root)})
-		b.Run(time.Second)
-	}
-	b.CutPower()
-	b.start()
-	if b.want(survey, 0); string(b.answer.Root) != "three" {
-		t.Errorf("it shows the root %q, want the third", b.answer.Root)
+	for marked, rest := range []time.Duration{3 * time.Minute, time.Second} {
+		b := newBench(t, 1)
+		if marked > 0 {
+			b.want(mark(1, 1), 1)
+		}
+		for epoch, root := range []string{"", "one", "two", "three"} {
+			service := b.Machine.(*keeping.Service)
+			service.Store(keeping.Root{Epoch: uint64(epoch), Signed: []byte(root)})
+			service.Logged(uint64(epoch))
+			b.Run(rest)
+		}
+		b.CutPower()
+		b.start()
+		if b.want(survey, marked); string(b.answer.Root) != "three" {
+			t.Errorf("with roots %v apart it shows the root %q, want the third", rest, b.answer.Root)
+		}
 	}
 }
 
