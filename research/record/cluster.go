@@ -232,6 +232,19 @@ func restore(rng *rand.Rand, p *proc) {
 	sh("sync -f %s", p.Data)
 }
 
+// noteStalls records when the machine's own disk or processors held everything up. That explains a late answer, and excuses none.
+func (r *run) noteStalls() {
+	f, err := os.Create(filepath.Join(r.dir, "probe"))
+	must(err)
+	defer f.Close()
+	for t := r.now(); sleep(r.load, 200*time.Millisecond); t = r.now() {
+		must(second(f.WriteAt([]byte{1}, 0)))
+		if must(f.Sync()); r.now()-t > 0.7 {
+			r.add(event{Kind: "stall", T0: t})
+		}
+	}
+}
+
 func must(err error) {
 	if err != nil {
 		panic(err)

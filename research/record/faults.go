@@ -438,8 +438,6 @@ func (r *run) sweep(rng *rand.Rand) (refused int) {
 			epochs = append(epochs, seen-uint64(back))
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.load, 3*time.Second)
-	defer cancel()
 	var wg sync.WaitGroup
 	var mu sync.Mutex
 	for _, s := range r.layout().Shards {
@@ -448,16 +446,24 @@ func (r *run) sweep(rng *rand.Rand) (refused int) {
 			wg.Go(func() {
 				t0, why, copies := r.now(), "", 0
 				for _, p := range r.nodes {
+					ctx, cancel := context.WithTimeout(r.load, 3*time.Second)
+					defer cancel()
 					_, err := r.read(ctx, 0, inside(s.Shard), epoch, p.URL)
+					// A busy node says this of the older epochs that it has, so only one that goes on saying it lacks them.
+					for i := 0; i < 4 && code(err) == "unavailable" && sleep(r.load, time.Second); i++ {
+						_, err = r.read(r.load, 0, inside(s.Shard), epoch, p.URL)
+					}
 					if err == nil {
 						if copies++; rand.IntN(8) == 0 {
 							r.findable(inside(s.Shard), epoch, pinned, p)
 						}
 					}
-					if copies == 2 || ctx.Err() != nil || code(err) == "overloaded" {
+					if copies == 2 || ctx.Err() != nil && code(err) == "failed" || code(err) == "overloaded" {
 						return
 					}
-					why += fmt.Sprintf(" %s:%s", p.Name, code(err))
+					if why += fmt.Sprintf(" %s:%s", p.Name, code(err)); code(err) == "unavailable" {
+						why += fmt.Sprintf(" (%.150v)", err)
+					}
 				}
 				mu.Lock()
 				refused += 1 - copies

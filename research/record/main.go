@@ -207,6 +207,7 @@ func record() ([]event, error) {
 	r.loaders.Go(func() { r.watch(queuePrefix) })
 	r.loaders.Go(r.chronicle)
 	r.loaders.Go(r.statements)
+	r.loaders.Go(r.noteStalls)
 	sleep(r.load, 4*time.Second)
 	for _, p := range r.procs {
 		if *disks {

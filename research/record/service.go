@@ -23,11 +23,14 @@ func checkService(events []event, v *verdict) {
 	var rounds, lostDisks []event
 	var start, window = int64(0), uint64(0)
 	var archived uint64
-	var lostShards []event
+	var lostShards, stalls []event
 	beats := beatsOf(events)
 	dated := map[uint64]float64{}
 	for _, e := range events {
 		switch {
+		case e.Kind == "stall":
+			stalls = append(stalls, e)
+			v.counts["machine_stalls"]++
 		case e.Kind == "archived":
 			archived = e.Epoch
 		case e.Kind == "start":
@@ -50,6 +53,9 @@ func checkService(events []event, v *verdict) {
 	// during says what went on between two times: "calm", "fault" if service was promised, "odd", or "" if it was not.
 	during := func(t0, t1 float64) (class, what string) {
 		class = "calm"
+		if n := since(stalls, t0, t1); n > 0 {
+			what = fmt.Sprintf(" [the machine itself stalled %d times]", n)
+		}
 		for _, r := range rounds {
 			if r.T0 <= t1 && t0 <= r.T1 {
 				if what += fmt.Sprintf(" [%s %s]", r.Reason, r.Note); r.Reason == "odd" || r.Reason == "crowd" || r.Reason == "hot" {
@@ -127,7 +133,7 @@ func checkService(events []event, v *verdict) {
 				}
 				continue
 			}
-			text := fmt.Sprintf("%.1f s: %s of %.30q at epoch %d (latest %d) after %.1f s: %.260s", e.T0, e.Reason, e.Key, e.Asked, e.Seen, took, e.Note)
+			text := fmt.Sprintf("%.1f s: %s of %.30q at epoch %d (latest %d) after %.1f s: %.460s", e.T0, e.Reason, e.Key, e.Asked, e.Seen, took, e.Note)
 			lost := 0
 			if e.Asked != 0 {
 				lost = since(lostDisks, dated[e.Asked], e.T1)
