@@ -240,6 +240,9 @@ func (p *pending) leave(date outcomes.Date, slow bool) (deadline uint64) {
 		p.ID.Epoch = date.Epoch // It has waited long, and nodes forget old ids.
 		p.Hash()
 	}
+	if !p.left && p.route != nil && p.route.Failing() && Reason(p.route.LastCause().Reason) == NoQuorum {
+		p.hopeless = true // It has only waited behind writes that were refused, which earns it no later deadline than theirs.
+	}
 	p.left = true
 	return p.term.leave(p.ID, date, p.hopeless, slow)
 }

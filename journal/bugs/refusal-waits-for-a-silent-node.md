@@ -26,7 +26,12 @@ Clients that had not written before nearly kept it, which is why the commands di
 6. A transaction's part at a sound shard got `conflict`, and with it a later deadline, before the other shard's silence was noticed: 24 s. In both clients a conflict now earns none until every part has had an answer.
 7. Go tried both silent backups for 6 s each before it appealed: 25 s. It now leaves the second to the appeal, which gives it one second.
 
-**What is left.** A refusal needs 16 to 18 s of beats, so a busy machine has little to spare. With all three members paused, on a machine whose load was twice its cores, four of Go's calls took 20.0 s or more: three up to 20.3 s, and one transaction 24.8 s.
+**An eighth cause, with bulks.** A Go client submitted 100,000 writes just after both backups had died. The primary refused them only as fast as it gave credit, about 10,000 a beat, and each got its deadline when it first left.
+So the last were refused after 26 s, and 20,000 under a kept prefix after 26 to 28 s. A write that first leaves for a shard which is saying `no_quorum` now keeps the deadline that it was made with, as a repeat does.
+Both then took 19 to 20.4 s on a busy machine. `TestABulkIsRefusedAsSoonAsOneWrite` has that, and `TestABulkThatKeptItsDeadlineIsSealedWhenTheQuorumReturns` the other side. The TypeScript publisher was not tried with such a bulk.
+
+**What is left.** Beside those bulks, and with two of three nodes paused, the last of 1,000 transactions was refused after 26 to 30 s, in all four runs. Without the bulks, three runs stayed under 22 s.
+A refusal needs 16 to 18 s of beats, so a busy machine has little to spare. With all three members paused, on a machine whose load was twice its cores, four of Go's calls took 20.0 s or more: three up to 20.3 s, and one transaction 24.8 s.
 That one did not come back in 48 more, and its cause is not known.
 
 **Options that were not built.** Taking back the deadline of a signature that never left would mend the fourth too, but a mistake there gives a false `refused`.
