@@ -139,19 +139,23 @@ func (r *run) loseShard(rng *rand.Rand) string {
 	if !*disks || len(r.archives) == 0 {
 		return ""
 	}
-	quiet, backed := r.lull(2), false
-	for end := time.Now().Add(15 * time.Second); quiet != 0 && !backed && time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-		s, err := r.clients[0].Status(r.load)
-		backed = err == nil && slices.ContainsFunc(s.Archives, func(a client.Archive) bool {
-			return a.LoHex == "" && a.HiHex == "" && len(a.Epochs) > 0 && a.Epochs[len(a.Epochs)-1].Last >= quiet
-		})
-	}
-	if !backed {
-		return "not tried, since no archive had a quiet epoch"
-	}
+	r.lull(2)
 	t, shard := r.now(), pick(rng, r.layout().Shards)
 	members := r.holders(shard)
 	kill(members...)
+	// A retry may have been attested just before, so the archive must have the next few epochs too.
+	needed, backed := r.seen.Load()+3, false
+	for end := time.Now().Add(12 * time.Second); !backed && time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		s, err := r.clients[0].Status(r.load)
+		backed = err == nil && slices.ContainsFunc(s.Archives, func(a client.Archive) bool {
+			return a.LoHex == "" && a.HiHex == "" && len(a.Epochs) > 0 && a.Epochs[len(a.Epochs)-1].Last >= needed
+		})
+	}
+	if !backed {
+		r.start(members...)
+		r.add(event{Kind: "fault", T0: t, Reason: "three-down", Node: ips(members...)})
+		return "disks kept, since no archive had the last cuts"
+	}
 	for _, p := range members {
 		wipe(p)
 	}

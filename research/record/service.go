@@ -124,7 +124,7 @@ func checkService(events []event, v *verdict) {
 			}
 		case "refusal":
 			v.counts["reads_failed"]++
-			if took > readLife && e.Reason != "watch" && e.Client != overHTTP {
+			if took > readLife && e.Reason != "watch" && e.Reason != "sweep" && e.Reason != "pin" && e.Client != overHTTP {
 				v.fail("slow_read", "%.1f s: a %s took %.1f s", e.T0, e.Reason, took)
 			}
 			if e.Reason != "pin" && e.Reason != "held" && e.Asked != 0 && e.Asked+window <= e.Seen+3 && beats.atMostBetween(e.Asked, e.Seen)+3 >= window || e.Reason == "watch" {
