@@ -96,8 +96,9 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 			m.deleteIndexes()
 			m.start()
 			for _, run := range got {
-				w.eventually("what it has vouched for is proven", func() bool { return m.prove(run.End-1) == nil })
-				m.proves(run.First, run.End-1)
+				for epoch := run.First; epoch < run.End; epoch++ { // They come back in any order.
+					w.eventually("what it has vouched for is proven", func() bool { return m.prove(epoch) == nil })
+				}
 			}
 		})
 	}
