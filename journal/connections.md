@@ -92,3 +92,16 @@ And the readers' cuts looked like a starved server. But a request doubles what a
 
 The stalled strangers above took the node to 242 MiB, and to 245 before. They can now delay a new reader, since the read port turns over at most four times a second.
 A reader that sends nothing for 250 ms in a full port is still closed without a word.
+
+## A slow server is not a silent reader
+
+On a starved machine that test still had 18 reads cut. The 250 ms ran while a request lay unread in its socket. `TestANodeThatStallsDoesNotTakeItsReadersForSilent` pauses a node five times for 375 ms among 3,000 readers.
+
+| | Runs with a cut read | Reads cut in those |
+|---|--:|--:|
+| Before | 2 of 2 | 301 and 753 |
+| A reader is spared for up to 4 s while it has taken all replies, and has a request that is unread or being worked on | 3 of 16 | 1 to 645 |
+| That takes two looks, 100 ms apart, since one can fall just after a read or a write | 2 of 20 | About 690 |
+| The port's ceiling has room for the heads, since after a pause every connection has a request | 0 of 30 | |
+
+Sparing whoever is owed an answer would be simpler, but a stranger could then hold a place for 4 s with a long poll or an unread reply. The kernel's queues are read only on Linux.

@@ -14,9 +14,10 @@ type Conn struct {
 	net.Conn
 	port   *Port
 	source source // on a port with a Grace
-	// lastUse reads these three.
+	// lastUse reads the first three.
 	usedAt, favoredUntil atomic.Int64
 	owed                 atomic.Int32
+	turn                 atomic.Uint32
 	// present ends when the connection leaves the port.
 	present context.Context
 	leave   context.CancelFunc
@@ -25,6 +26,8 @@ type Conn struct {
 	trusted atomic.Bool
 	// firstRequestBy is until when the request that came with its handshake may be unread. port.mu guards it.
 	firstRequestBy time.Duration
+	// lookedAt is when isSilent last spared it. port.mu guards it.
+	lookedAt time.Duration
 	// closingBytes is its part of the port's. port.mu guards it.
 	closingBytes int64
 
@@ -71,7 +74,7 @@ func (c *Conn) lastUse(rival *Conn) time.Duration {
 
 // Charge counts memory that the connection cannot do without, such as a request's
 // head. If the port is full, others are closed for it. Those that are busy or within the port's grace
-// are spared until it holds twice its limit, as one that is full of connections does if they all have a request.
+// are spared until it holds what one that is full of connections does if they all have a request: twice its limit, and their heads.
 func (c *Conn) Charge(bytes int64) {
 	if c == nil || !c.add(bytes) {
 		return
@@ -79,7 +82,7 @@ func (c *Conn) Charge(bytes int64) {
 	if p := c.port; p.heldBytes.Load() > p.limits.MemoryBytes {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		most := 2 * p.limits.MemoryBytes
+		most := 2*p.limits.MemoryBytes + p.limits.MemoryBytes/headShare
 		// A search that has found only the busy is not made again for each of their requests.
 		if p.heldBytes.Load() > most || !c.isLight() && !c.trusted.Load() || now()-p.chargedAt >= retryPause {
 			if !p.makeRoom(c, 0, 0, 0, true) {

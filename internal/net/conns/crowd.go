@@ -17,6 +17,8 @@ const (
 	strangerShare = 8
 	// A stranger that holds more than usualBytes never takes a port over its limit.
 	usualBytes = 56 << 10
+	// The usual head of a request adds less than one part in headShare to what an idle connection holds.
+	headShare = 8
 	// lastWords is how long a connection that has lost its place may take to send the reply that it owes.
 	lastWords = 100 * time.Millisecond
 )
@@ -80,10 +82,58 @@ func (c *Conn) isBusy(at time.Duration) bool {
 	if c.trusted.Load() {
 		return (c.owed.Load() > 0 || busy != 0) && unused < answerGrace || at < c.firstRequestBy
 	}
-	if busy == 0 || unused >= busy || c.port.limits.Grace != 0 { // A port with handshakes is not for strangers.
+	if busy == 0 || c.port.limits.Grace != 0 { // A port with handshakes is not for strangers.
 		return false
 	}
-	return c.isLight() || c.port.heldBytes.Load() <= c.port.limits.MemoryBytes
+	return (unused < busy || unused < answerGrace && !c.isSilent(at)) && (c.isLight() || c.port.heldBytes.Load() <= c.port.limits.MemoryBytes)
+}
+
+// A Turn says whose a connection's next step is.
+type Turn uint32
+
+const (
+	// ClientsTurn lasts until the server reads a request.
+	ClientsTurn Turn = iota
+	// ServersTurn means that it has a whole one, and is working on it.
+	ServersTurn
+	// NobodysTurn means that the client decides how long the server waits: for the rest of a request, or for an event.
+	NobodysTurn
+)
+
+// Pass tells the port of a new turn, so that a server that is slow does not take its clients for silent.
+func (c *Conn) Pass(turn Turn) {
+	if c != nil {
+		c.turn.Store(uint32(turn))
+	}
+}
+
+// isSilent reports whether the client, and not a slow server, has left c unused. One look may
+// fall just after the server's read or write, so it takes two. The caller holds the port's lock.
+func (c *Conn) isSilent(at time.Duration) bool {
+	socket, ok := c.Conn.(queues)
+	if !ok {
+		return true
+	}
+	first := c.lookedAt <= time.Duration(c.usedAt.Load())
+	if !first && at-c.lookedAt < lastWords {
+		return false
+	} else if first || c.isKeptWaiting(socket) {
+		c.lookedAt = at
+		return false
+	}
+	return true
+}
+
+type queues interface{ Queued() (unread, unsent int) }
+
+// isKeptWaiting reports whether the client has taken all its replies, and sent a request that has none yet.
+func (c *Conn) isKeptWaiting(socket queues) bool {
+	before := Turn(c.turn.Load())
+	if before == NobodysTurn {
+		return false
+	}
+	unread, unsent := socket.Queued()
+	return unsent == 0 && (unread > 0 || before == ServersTurn || Turn(c.turn.Load()) == ServersTurn)
 }
 
 func (c *Conn) isLight() bool {

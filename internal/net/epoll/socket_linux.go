@@ -110,6 +110,18 @@ func (s *Socket) try(call uintptr, p []byte) (int, error) {
 	}
 }
 
+// Queued returns the bytes that the kernel holds, or zeros if s is closed. Those that lack an acknowledgement are unsent.
+func (s *Socket) Queued() (unread, unsent int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.control(func(fd int) error {
+		unread, _ = unix.IoctlGetInt(fd, unix.SIOCINQ)
+		unsent, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		return nil
+	})
+	return unread, unsent
+}
+
 // TryRead reads from a bare socket without waiting.
 func (s *Socket) TryRead(p []byte) (int, error) { return s.try(unix.SYS_RECVFROM, p) }
 

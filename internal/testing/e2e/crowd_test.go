@@ -64,14 +64,38 @@ func TestACrowdOfConnectionsTakesTurns(t *testing.T) {
 			t.Errorf("the requests of the %s ended as %v", crowd.name, endings)
 		}
 	}
+	if cut := readInACrowd(t, read); cut > 0 {
+		t.Errorf("%d reads were cut off", cut)
+	}
+}
+
+func TestANodeThatStallsDoesNotTakeItsReadersForSilent(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.Shards, o.MemoryBytes = 3, 1, 1, 256<<20 })
+	_, holders := c.Holders(t, []byte("k1"))
+	var stalling sync.WaitGroup
+	defer stalling.Wait()
+	stalling.Go(func() {
+		for range 5 {
+			time.Sleep(conns.UseGrace)
+			holders[0].Pause()
+			time.Sleep(conns.UseGrace * 3 / 2)
+			holders[0].Resume()
+		}
+	})
+	if cut := readInACrowd(t, holders[0].URL); cut > 0 {
+		t.Errorf("%d reads were cut off", cut)
+	}
+}
+
+func readInACrowd(t *testing.T, url string) int64 {
 	var readers sync.WaitGroup
 	var cut atomic.Int64
 	for range 3000 {
-		readers.Go(func() { cut.Add(readInTurns(t, strings.TrimPrefix(read, "http://"), 20)) })
+		readers.Go(func() { cut.Add(readInTurns(t, strings.TrimPrefix(url, "http://"), 20)) })
 	}
-	if readers.Wait(); cut.Load() > 0 {
-		t.Errorf("%d reads were cut off", cut.Load())
-	}
+	readers.Wait()
+	return cut.Load()
 }
 
 // readInTurns makes reads one after another, and returns how many got no reply though they were sent promptly.

@@ -192,6 +192,7 @@ func (g *gatherer) forget(c *conn) {
 
 // offer lets the next round take c.
 func (g *gatherer) offer(c *conn) {
+	c.account.Pass(conns.ClientsTurn)
 	// Watching anew tells of what has come meanwhile.
 	if c.state.Swap(offered) == missed && g.poller.Watch(c.socket, c.number) != nil && c.state.CompareAndSwap(offered, kept) {
 		c.worthy = 0

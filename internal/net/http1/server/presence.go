@@ -43,6 +43,7 @@ func (p *presence) Done() <-chan struct{} {
 	defer p.mu.Unlock()
 	if p.mayWatch && p.watcher == nil {
 		p.watcher = make(chan struct{})
+		p.conn.account.Pass(conns.NobodysTurn)
 		_ = p.conn.SetReadDeadline(time.Time{})
 		go p.watch(p.watcher)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/epoll"
 )
 
@@ -65,6 +66,7 @@ func (r *round) release() {
 
 // read adds c's request to the round, if it is a ShortRequest.
 func (r *round) read(c *conn, now time.Time) {
+	c.account.Pass(conns.ServersTurn)
 	c.hasty = true
 	_, err := c.in.Peek(1)
 	if c.hasty = false; errors.Is(err, epoll.ErrWouldBlock) {

@@ -136,7 +136,7 @@ func (s *Server) serve(account *conns.Conn, link net.Conn, state *tls.Connection
 	defer c.finish()
 	// A deadline fails only on a closed connection, and then so does the next read.
 	for more := true; more; {
-		if !g.borrow(c) {
+		if account.Pass(conns.ClientsTurn); !g.borrow(c) {
 			return
 		}
 		if now := time.Now(); !serves(c.readBy, now, s.IdleTimeout) {
@@ -145,11 +145,13 @@ func (s *Server) serve(account *conns.Conn, link net.Conn, state *tls.Connection
 		if !c.awaitRequest() {
 			return
 		}
+		account.Pass(conns.ServersTurn)
 		account.Use(0)
 		more = s.serveRequest(c)
 		c.finish()
 		c.settle()
 	}
+	account.Pass(conns.NobodysTurn)
 	if half, ok := link.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 		_ = c.SetReadDeadline(time.Now().Add(lingerTime))
 		_, _ = io.Copy(io.Discard, link)
@@ -190,6 +192,7 @@ func (s *Server) serveRequest(c *conn) bool {
 	}
 	data, headBytes := c.buffered()
 	if headBytes == 0 {
+		c.account.Pass(conns.NobodysTurn)
 		_ = c.SetReadDeadline(began.Add(s.HeadTimeout))
 	}
 	handler, err := s.tryShortcut(c, data, headBytes, began)
@@ -213,6 +216,7 @@ func (s *Server) serveRequest(c *conn) bool {
 	if r.ContentLength == 0 {
 		c.client.allowWatching()
 	} else {
+		c.account.Pass(conns.NobodysTurn)
 		_ = c.SetReadDeadline(began.Add(s.BodyTimeout))
 		b = newBody(c, r.ContentLength, r.ProtoMinor > 0 && r.Header["Expect"] != nil)
 		r.Body = b
