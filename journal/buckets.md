@@ -79,3 +79,23 @@ An upgrade doubles an archive's bytes, and `--disk` would then have deleted half
 
 A restore under the same key needs the revocations and the kept prefixes, and must not take a bucket's word for them. A hash in the statement would have every seal pay for them.
 Instead an archive asks each sealer to sign what it has, sends the hash of the last, and stores a text that most have signed. A bucket can still hide the newest one.
+
+## Results
+
+All runs shared a busy machine, and had 64 shards and 768,000 records of 232 bytes.
+
+`scripts/archive-cost.sh plain` ran eleven turns each of the programs before and after objects: six at 4,000 writes a second, one program after the other, and five at 3,000, side by side.
+
+| For each sealed write: the mean, and the range | Before | After |
+|---|--:|--:|
+| The share of the nodes' profiles that answers pulls | 4.1% (2.6 to 7.0) | 4.1% (2.7 to 5.3) |
+| The nodes' CPU with an archive, at 4,000 | 116 µs (102 to 138) | 114 µs (99 to 125) |
+| The same without one | 100 µs (90 to 113) | 107 µs (93 to 118) |
+| The nodes' CPU with an archive, at 3,000 | 156 µs (131 to 190) | 127 µs (116 to 135) |
+| The same without one | 126 µs (114 to 133) | 127 µs (107 to 140) |
+| The archive's CPU | 118 µs (98 to 171) | 130 µs (104 to 150) |
+
+The totals are too noisy to show 2%, and their fall at 3,000 is no gain: a new archive is now ready later, by about 12 s in those runs, so less of its first copy's aftermath fell into the turn. The profiles show no change, as expected, since the nodes answer the same pulls.
+
+In one run at 4,000 writes a second, the objects took 255 bytes for a write, and 272 MB in all beside an index of 274 MB. Making them was 2.8% of the archive's profile.
+`verify-export` replayed and proved 846,182 records in 2.5 s from a folder, and in 2.7 s from SeaweedFS on the same machine.

@@ -27,6 +27,7 @@ import (
 // The power is cut before each write of a run with a split, new volumes and deletions of old ones. What was
 // reported must be there without any peer, and the rest must follow.
 func TestAPowerCutAtAnyWriteLosesNothingReported(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, readstest.Options{PageRecords: 4})
 	const kept = 16
 	w.edit(func(d *wire.Archives) { d.Retention.For = kept * interval })
