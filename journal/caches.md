@@ -67,6 +67,37 @@ This is the first version, before any tuning, and with a seal every 2 s. The tim
 Mirrors lost fewer reads in three of the five pairs, and in the ten-epoch run of the caches 7% of the other shards' acknowledgements were late for 2 s. Nine mirrors on an idle machine are their best case: the caches' cost
 does not grow with their number, and the members sent 103 to 130 MB in every run.
 
+## Where it stands
+
+These are of `df7bb84f`, with a seal each second, on the same kind of machine. Each case ran for 8 s, and the first column says when at most 1% of the reads were late for a whole second.
+The caches were named 0.1 s after the load began. "Older client" is that of `8a6c371e`, which takes caches for mirrors.
+
+| Reads a second | Within the limit after | Lost at the start | Worst later 2 s, p99 |
+|---|--:|--:|--:|
+| 50,000 | 0.75 and 2.5 s | 0, 0 | 85, 30 ms |
+| 150,000 | 2.75 and 1 s | 81,000 and 42,000 | Some lost, 135 ms |
+| 50,000 over ten epochs | 1.75 and 2 s | 34,000 and 30,000 | 36, 6 ms |
+| 50,000, older client | 1 s | 6,500 | 6 ms |
+| 150,000, older client | 1.25 s | 96,000 | 14 ms |
+| 50,000 from 200 clients | 6.75 s; mirrors 7.25 s | 48,000; mirrors 52,000 | Some lost |
+
+No answer was wrong, and no acknowledgement of another shard was late. Up to 1% of the other shards' reads were, but 22% beside the crowd. Beside the crowd's mirrors it was 10%, and 31% of the acknowledgements.
+
+A little earlier, one run each stopped a cache for 80 ms in every 100, and killed one. The worst 2 s had 67 and 74 ms, and no read was lost.
+
+`scripts/hot-shard.sh`, where six cores have no node to spare for a cache, gave 31 ms in the worst 2 s at 100,000 reads and 10,000 writes a second, and 12 ms over ten epochs. Each ran once. **The aim of 15 ms is not met.**
+
+## What stands in the way
+
+**Stalls.** With the new client a few percent of the reads are late about once a second, and at 150,000 most were for a moment, 2.3 s after the start. The older client leaves a stalled cache at once, and did not show that.
+The new one waits, since [leaving made short cores collapse](#what-failed). The stalls' cause was not found, and a rule that suits both cases would need it.
+
+**A crowd.** A client reads at random until it has a sample of 128 keys, so 200 of them have every cache fetch the whole shard: 1,100 MB for nine. With twelve nodes on three cores, 6,000 reads a second were on time until the caches came,
+and then late for the rest of the run. The next step is to give clients the strips' fences until they have a sample. Fences alone would pin a hot key to one cache.
+
+**A failover** copies nothing, but the new primary must make its leaves and all the openings. When the primary was killed, most reads were late for 0.75 s, and again for 0.5 s at the run's end, 2 s later.
+That run lost 15,000 reads. On short cores they were late for 4.5 s. Mirrors, which open for themselves, had at most 4% late.
+
 ## What failed
 
 **A first version fell behind for good when the cores were short.** Nine nodes shared two cores, under 20,000 reads a second. The caches fetched 420 to 630 MB and the members sent 160 to 180.

@@ -20,10 +20,10 @@ Without that limit, at 30,000 and 40,000 a second, the backlog filled the load's
 **Cause.** Every page is asked for at once, and each must be read, hashed and opened before it is cheap to prove. [That takes several times the CPU](../hot-shard.md#turning-hot) of the same reads later, and reads that arrive meanwhile queue.
 
 **Fix.** [A cheaper first proof](../steady-hot-shard.md) shortened the slow start to tenths of a second. [The rest](../hot-start.md) was leaves that nobody had made, cores that reads could not use,
-and one lock. At 100,000 proofs a second on six cores, nine runs now had a p99 of 11 to 47 ms in their first two seconds, and refused nothing. A flood beyond what the members can serve
-still loses reads until its mirrors are ready.
+and one lock. At 100,000 proofs a second on six cores, nine runs now had a p99 of 11 to 47 ms in their first two seconds, and refused nothing.
+[Caches](../caches.md#where-it-stands) have since replaced mirrors. A full shard on one-core nodes now keeps its limit at 50,000 reads a second after 0.75 to 2.5 s, and two runs lost no read.
 
 **Test.** `TestAnIdleShardGetsItsLeavesAndKeepsThemThroughWrites` and `TestASlotCacheGrowsToHoldAllTheEpochsThatAreRead`. `scripts/hot-shard.sh` and `BenchmarkLooksBesideApply` report the times.
 
-**What is left.** A large crowd gets its mirrors in four waves, and [larger ones were tried and undone](../giving-way.md#what-failed).
-The reads that a flood loses, and [the writes that it gets refused](hot-shard-refuses-writes.md). `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+**What is left.** At 150,000 a second, or over ten epochs, `bench` still lost 30,000 to 96,000 reads at the start. A crowd of 200 clients was late for 7 s, since every cache then fetches every page, and
+[on short cores it stayed late](../caches.md#what-stands-in-the-way). Reads are also late after a failover. `TestKnownOneLoadMakesNoOtherLate` has a flood, on six nodes, where it may not show.
