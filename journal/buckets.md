@@ -61,7 +61,10 @@ Now a merged shard has its own range, which waits for those that it overlaps, an
 | Replay the objects into the same volume | It is a second way in, with checks of its own, and cannot use the window or another archive for a lost object |
 | **Let a damaged volume answer pulls from its objects** | Chosen. The filler copies it as it did before, and needs nothing new but to begin at the volume's first epoch. The copy writes its objects again, which costs bandwidth but little time |
 
-So the salvage of logs and manifests, the watch on open files, the second reading through a checkpoint and the piecing of remnants were deleted. The tests of their bugs now require that an only archive loses nothing.
+So the watch on open files, the second reading through a checkpoint and the piecing of remnants were deleted. The tests of their bugs now require that an only archive loses nothing.
+
+The salvage of logs and manifests went too, and had to come back for the volumes that earlier releases began. Until one has its objects its index is the only copy, and one wrong bit in its manifest cost all its epochs.
+Such damage may first show during the conversion, when the old program can no longer run. No newer volume uses that code.
 
 One case got worse. If the index and the object of one epoch are both lost, and no other archive has it, the volume's later epochs cannot be pulled, since objects have only changes. Salvage would have kept the other shards of those.
 Before, that took one fault and cost some records. Now one fault costs nothing, and two cost more.

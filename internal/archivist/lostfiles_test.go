@@ -122,8 +122,60 @@ func TestASoleArchiveLosesNothingWithAFileThatHasNoRecords(t *testing.T) {
 				m.start().isMended()
 				m.proves(0, tabledEpochs)
 			})
+			if slices.Contains([]string{"no table", "no index", "no objects", "only objects"}, name) {
+				continue
+			}
+			t.Run(fmt.Sprint(name, ", of an earlier release, killed ", killed), func(t *testing.T) {
+				t.Parallel()
+				m := newWorld(t, readstest.Options{}).inThreeTables(1, killed)[0]
+				m.predateObjects()
+				damage(m)
+				m.start().isMended()
+				m.proves(0, tabledEpochs)
+				m.backsUp()
+				m.world.replays(m.folder(), 0, tabledEpochs)
+			})
 		}
 	}
+}
+
+// predateObjects leaves a stopped archive as an earlier release would have.
+func (m *member) predateObjects() {
+	m.deleteObjects()
+	m.delete("native")
+	m.world.edit(func(d *wire.Archives) { d.Find(m.id).Backup = wire.Backup{} })
+}
+
+func TestALostTableOfAnEarlierReleaseCostsOnlyItsOwnRecords(t *testing.T) {
+	for name, fault := range tableFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newWorld(t, readstest.Options{}).inThreeTables(1, false)[0]
+			m.predateObjects()
+			m.loseTable(5, fault)
+			m.start().sealUntil("reports the damage", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 })
+			m.proves(0, 3)
+			if _, err := m.Key(nil, 8, []byte("z")); err != nil {
+				t.Errorf("a sound shard of a later epoch: %v", err)
+			}
+			if _, err := m.Key(nil, 8, []byte("a005")); err == nil {
+				t.Error("it answers for the lost record")
+			}
+		})
+	}
+}
+
+func TestAHoleInTheLogOfAnEarlierReleaseCostsOnlyItsOwnRecords(t *testing.T) {
+	t.Parallel()
+	m := newWorld(t, readstest.Options{}).inThreeTables(1, true)[0]
+	m.predateObjects()
+	m.rewrite(".log", flipIn(7))
+	m.start().sealUntil("reports the damage", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 })
+	m.proves(0, 6)
+	m.world.eventually("a sound shard of a later epoch is proven", func() bool {
+		_, err := m.Key(nil, tabledEpochs, []byte("z"))
+		return err == nil
+	})
 }
 
 // tableFaults each cost all the records of a table. A nil result deletes it.

@@ -30,7 +30,7 @@ const checksumOffset = 0xa282ead8
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checksum is that of the blocks of Pebble's tables.
+// checksum is that of the blocks of Pebble's tables, and of the chunks of its logs.
 func checksum(data []byte) uint32 {
 	return bits.RotateLeft32(crc32.Checksum(data, castagnoli), -15) + checksumOffset
 }

@@ -80,9 +80,10 @@ type Volume struct {
 	verdict  sync.Mutex // held to change unread
 	failures atomic.Uint64
 
-	mu      sync.RWMutex // held for reading to use db, and for writing to open or close it
-	db      *pebble.DB
-	deleted bool
+	mu       sync.RWMutex // held for reading to use db, and for writing to open or close it
+	db       *pebble.DB
+	salvaged bool // db was opened by salvage
+	deleted  bool
 }
 
 // Epochs returns those that v has. There are none if it is new, or too damaged to say.
@@ -215,14 +216,17 @@ func (v *Volume) loadSummary() error {
 			return nil
 		}
 	}
-	return v.loadProgress()
+	if err := v.loadProgress(); v.native || !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return v.loadProgress() // It is salvaged now.
 }
 
 // loadProgress takes the summary from the database.
 func (v *Volume) loadProgress() error {
 	return v.use(func(db *pebble.DB) error {
-		found := new(summary)
-		if err := get(db, []byte{progressKind}, found); err != nil {
+		found, err := v.findProgress(db)
+		if err != nil {
 			return err
 		}
 		found.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
@@ -237,7 +241,11 @@ func (v *Volume) setAside(end uint64) {
 	_ = v.Condemn(fmt.Errorf("it has lost epochs %d to %d, which had been reported", had.End, end-1))
 	had.End = end
 	// Without the file, a restart lets the volume go once the epochs that it still has are copied.
-	if err := v.writeSummary(&had); err != nil {
+	err := v.writeSummary(&had)
+	if !v.native {
+		err = errors.Join(err, v.loadProgress())
+	}
+	if err != nil {
 		v.library.cfg.Log.Warn("a damaged volume could not be put in order", "volume", v.dir, "err", err)
 	}
 }
@@ -265,7 +273,7 @@ func (v *Volume) checkEpochs() error {
 
 // use lends read the database, and takes any error for damage. Calls must not nest.
 func (v *Volume) use(read func(db *pebble.DB) error) error {
-	for v.mu.RLock(); v.db == nil; v.mu.RLock() {
+	for v.mu.RLock(); !v.isOpen(); v.mu.RLock() {
 		v.mu.RUnlock()
 		if err := v.openToRead(); err != nil {
 			return err
@@ -284,15 +292,28 @@ func (v *Volume) use(read func(db *pebble.DB) error) error {
 	return v.Condemn(err)
 }
 
+// isOpen reports whether db gives all that can be had. It is called with mu held.
+func (v *Volume) isOpen() bool {
+	return v.db != nil && (v.salvaged || !v.needsSalvage() || v.BeingWritten())
+}
+
 func (v *Volume) openToRead() (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.deleted {
 		return ErrDeleted
 	}
-	if v.db == nil {
-		if v.db, err = pebble.Open(v.dir, v.options(readOnly)); err != nil {
-			return v.suspect(err)
+	for !v.isOpen() {
+		_ = v.close() // It was only read.
+		if v.salvaged = v.needsSalvage(); v.salvaged {
+			v.db, err = v.salvage()
+		} else {
+			v.db, err = pebble.Open(v.dir, v.options(readOnly))
+		}
+		if err != nil {
+			if err = v.suspect(err); v.salvaged || !v.needsSalvage() {
+				return err
+			}
 		}
 	}
 	v.usedAt.Store(v.library.uses.Add(1))
