@@ -1,5 +1,6 @@
 // A real cluster of separate processes, started with `shardroot dev`.
 
+import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -53,7 +54,8 @@ export async function startCluster(...flags) {
   /** Runs a client command, and returns the last object that it prints. Exit code 3 is a proven absence. */
   const command = async (args, input = "") => {
     const started = run(program, ["--config", join(dir, "client.json"), "--json", ...args]);
-    started.child.stdin.end(input);
+    // A command that reads no input may have ended already. Its exit code says how it went.
+    started.child.stdin.on("error", (error) => assert.equal(error.code, "EPIPE")).end(input);
     const { stdout } = await started.catch((error) => (error.code === 3 ? error : Promise.reject(error)));
     return JSON.parse(stdout.trim().split("\n").at(-1));
   };
