@@ -49,6 +49,7 @@ Three nodes and three sealers shared two cores of a busy machine, with 64 shards
 |---|--:|--:|--:|--:|
 | 1 | At least 4,800 | 40,000 | 56,000 | 0.71 |
 | 2 | 3,600 | 32,000 | 64,000 | 0.50 |
+| 3 | At least 4,800 | 48,000 | 56,000 | 0.86 |
 
 The steps were 8,000 apart, and the machine's load varied between 27 and 72. Near the peaks the nodes spent 41 to 52 µs on a kept write, 29 to 33 on a plain one, and 160 to 200 on a kept one before.
 With the earlier schedule of seals, dated batches alone reached 22,000 against at least 60,000. There, a second write to a key within 2 s was late by its wait alone.

@@ -65,7 +65,7 @@ A shard that needs more than a second would therefore never commit one, as long 
 - Such a shard has to offer in the first append after the notice. A batch of plain writes before it made it miss again.
 - Backups got no receipt for an offbeat, and without one a primary has the benefit of the doubt. So a primary that showed offers which nobody seconded kept its shard, and its honest partner lost one. They now ask at every seal.
 
-While one slow shard has transactions, plain writes everywhere can take 3 s. Offers that name a later epoch, as dated batches do, would end that.
+While one slow shard had transactions, plain writes everywhere could take 3 s. [Its offers now name a later epoch](one-commitment.md#slow-shards), and the offbeat is sealed.
 
 ## What counted epochs
 

@@ -3,6 +3,7 @@
 A registry's publish is several writes, and a reader must never see some of them without the rest. The keys lie in any shards,
 sealing may wait for none of those (R3), and the sealers see no record. [docs/protocol.md](../docs/protocol.md#transactions) has the rules
 that came of this. This entry has the design and the nodes' side. The models are in `research/transactions`.
+Offers have since come to share [one commitment](one-commitment.md).
 
 ## The idea
 

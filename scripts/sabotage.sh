@@ -897,22 +897,22 @@ sabotage "taken transactions in the table of ids" ': T8:' \
 	internal/node/replica/cutids.go 'e == nil && cut.taken != nil' 'false'
 
 sabotage "the wait for the notice of an offer" ': T[89]:' \
-	internal/node/replica/parts.go 'b.Body.Judged < r.epoch && ' ''
+	internal/node/replica/parts.go 'b.Body.OfferEpoch() <= r.epoch && ' ''
 
 sabotage "the sealers' sole right to commit batches" ': T7:' \
 	internal/node/replica/chain.go ' && b.Body.Commit() == nil &&' ' &&'
 
-guard "the offers that an offer needs" internal/node/offers TestT7TheDeltas \
+guard "the offers that an offer needs" internal/node/offers TestT7AllTheOffers \
 	internal/node/offers/offers.go 'offer.Needs = append(offer.Needs, last)' '_ = last'
 
-guard "fixed fences in a commit batch" internal/node/offers TestT7TheDeltas \
+guard "fixed fences in a commit batch" internal/node/offers TestT7AllTheOffers \
 	internal/node/store/pages/trial.go ', keepsFences: true' ''
 
 guard "splitting the pages that parts write" internal/node/offers TestPagesThatOnly \
 	internal/node/store/pages/apply.go 'withVisits(writes, parts)' 'withVisits(writes, nil)'
 
 guard "the cut that offers are made on" internal/node/replica TestT4NoOffers \
-	internal/node/replica/commit.go '.CutSeq != r.state.Cut.Seq' '.CutSeq > b.Seq'
+	internal/node/replica/commit.go 'named > cut || named < cut && r.epoch == b.Body.Judged' 'named > b.Seq+cut'
 
 guard "storing a commit batch with its parts" internal/node/replica TestT7AnOffering \
 	internal/node/replica/seal.go 'batches = r.chain[:2]' 'batches = r.chain[:1]'
@@ -940,7 +940,7 @@ guard "counting a copy that awaits its commit batch" internal/testing/sim TestAM
 	internal/node/recovery/gaps.go 'c.AwaitsCommit() || ' ''
 
 guard "whole beats for a slow shard" internal/testing/sim TestT10OffbeatsStarveNoSlowShard \
-	internal/node/pace/offers.go 'return epoch < o.slowUntil' 'return false'
+	internal/node/pace/offers.go 'return beat < o.slowUntil' 'return false'
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
 	internal/node/pace/budget.go 'max(b.floor, min(all, b.limit)/deepestCut)' 'b.limit'
@@ -985,7 +985,7 @@ guard "the silence of a backup that gets state diffs" internal/testing/sim TestA
 	internal/node/replica/replica.go 'b.FromDiff || !r.keepsDate' '!r.keepsDate'
 
 guard "the seal on the offbeat" internal/testing/sim TestTheDeathOfAnAttester \
-	internal/sealer/cadence/cadence.go 'c.offbeatAhead && !whole' 'false && !whole'
+	internal/sealer/cadence/cadence.go '; c.offbeatAhead && ' '; false && '
 
 guard "a full link's rest from multiproofs" internal/testing/sim TestAFullLinkCarries \
 	internal/node/aids/take.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'

@@ -4,21 +4,25 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // offerTransactions has each pair of shards offer the halves of one transaction in every epoch.
 // An offer adds one to slot 0, as a batch does, so the stand-ins check the sums and their openings.
-func (w *world) offerTransactions(spoil func(shard uint32, o *wire.Offer)) {
+func (w *world) offerTransactions(spoil func(shard uint32, o *wire.Offers)) {
 	for _, n := range w.nodes {
 		n.tamper = func(r *wire.Report) {
 			for i := range r.Attestations {
 				a := &r.Attestations[i]
-				list := []wire.Offer{{Here: 1, Total: 2, Delta: w.commitment(a.Shard, 0, true)}}
-				list[0].Fingerprint[0] = uint8(a.Shard / 2)
-				if a.Offers = (&wire.Offers{Epoch: a.Judged + 1, Hash: wire.HashOffers(list)}); len(a.Terms) > 0 {
-					spoil(a.Shard, &list[0])
-					a.Offers.List = list
+				o := &wire.Offers{
+					Epoch: a.Judged + 1, All: w.commitment(a.Shard, a.Head.Seq+1, true), Units: []wire.Commitment{w.commitment(a.Shard, 0, true)},
+					List: []wire.Offer{{Fingerprint: wire.Fingerprint{uint8(a.Shard / 2)}, Here: 1, Total: 2, Moves: []wire.Move{{By: *new(curve.Scalar).SetOne()}}}},
+				}
+				if o.Hash, a.Offers = o.Sum(), o; len(a.Terms) > 0 {
+					spoil(a.Shard, o)
+				} else {
+					a.Offers = &wire.Offers{Epoch: o.Epoch, Hash: o.Hash}
 				}
 			}
 		}
@@ -35,12 +39,12 @@ func TestTransactionsAreSealedWholeAndArchived(t *testing.T) {
 		}
 		return shards
 	}
-	w.offerTransactions(func(uint32, *wire.Offer) {})
+	w.offerTransactions(func(uint32, *wire.Offers) {})
 	w.seals(2)
 	whole := w.newest
-	w.offerTransactions(func(shard uint32, o *wire.Offer) {
+	w.offerTransactions(func(shard uint32, o *wire.Offers) {
 		if shard == 3 {
-			slices.Reverse(o.Delta.Terms)
+			slices.Reverse(o.All.Terms)
 		}
 	})
 	w.seals(2)

@@ -63,37 +63,30 @@ func (b *sumSet) moveData(to *Point, m *Move, d *difference) error {
 	return err
 }
 
-// Deltas returns by how much each move changes its shard's report, whatever its Data. They have
-// terms only if asked, since a backup needs none.
-func Deltas(moves []Move, withTerms bool) ([]Report, error) {
-	reports := make([]Report, len(moves))
+// Units returns by how much the shard's report changes when 1 is added to each of some ascending slots. Those are
+// points of its opening key. They have terms only if asked, since a backup needs none.
+func (s *Slice) Units(slots []uint32, withTerms bool) (_ []Report, err error) {
 	b := batches.Get()
-	for i, m := range moves {
-		k := keyedDifference{difference: b.diff(m.From, m.To)}
-		var err error
-		if withTerms {
-			reports[i].Terms = make([]Point, 1+len(m.Slice.checker.top))
-			k, err = b.keyed(m.Slice, k.difference)
-		} else {
-			k.bases, err = b.columns(m.Slice, Bases, k.slots)
-		}
-		if err != nil {
-			return nil, err
-		}
-		b.move(&reports[i].Data, k.bases, k.deltas)
-		for level := range reports[i].Terms {
-			b.move(&reports[i].Terms[level], k.key(level), k.deltas)
+	k, terms := keyedDifference{difference: difference{slots: slots}}, 0
+	if withTerms {
+		terms = 1 + len(s.checker.top)
+		k, err = b.keyed(s, k.difference)
+	} else {
+		k.bases, err = b.columns(s, Bases, slots)
+	}
+	if err != nil {
+		return nil, err
+	}
+	units, points := make([]Report, len(slots)), make([]Point, terms*len(slots))
+	for i := range units {
+		units[i] = Report{Data: k.bases[i], Terms: points[i*terms:][:terms:terms]}
+		for level := range terms {
+			units[i].Terms[level] = k.key(level)[i]
 		}
 	}
 	b.run()
 	batches.Put(b)
-	for i, m := range moves {
-		if !onCurve(reports[i].Data) || !onCurve(reports[i].Terms...) {
-			m.Slice.unload()
-			return nil, fmt.Errorf("shard %d: %w", m.Slice.shard, ErrDamaged)
-		}
-	}
-	return reports, nil
+	return units, nil
 }
 
 // A difference lists slots in ascending order, with what to add to each.

@@ -85,6 +85,12 @@ func (b *Batch) Date() uint64 {
 	return 0
 }
 
+// MaxOfferLead is by how many epochs the date of a batch with parts may follow its judged epoch: an offbeat, and then a beat.
+const MaxOfferLead = 2
+
+// OfferEpoch returns the only epoch that may take the batch's parts (T4).
+func (b *Batch) OfferEpoch() uint64 { return max(b.Date(), b.Judged+1) }
+
 // HasFlatIDs reports whether the batch has Requests with FlatIDs.
 func (b *Batch) HasFlatIDs() bool {
 	r, ok := b.Action.(*Requests)
@@ -226,7 +232,7 @@ func (b *Batch) walkDated(c *codec.C, kind uint8) {
 	if !c.Decoding() {
 		return
 	}
-	if r.Date = date; date <= b.Judged || len(r.Parts) > 0 && date != b.Judged+1 {
+	if r.Date = date; date <= b.Judged || len(r.Parts) > 0 && date-b.Judged > MaxOfferLead {
 		c.Fail("a batch cannot be sealed at its date")
 	}
 	for i := range r.Writes {

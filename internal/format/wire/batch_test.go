@@ -77,20 +77,20 @@ func TestEachActionKeepsItsEncoding(t *testing.T) {
 
 func TestABatchWithoutExactlyOneActionIsMalformed(t *testing.T) {
 	for name, raw := range map[string][]byte{
-		"nothing":                 sampleBatch("02", "000000"),
-		"writes and a split":      sampleBatch("02", "01"+sampleWrite+"09016d"),
-		"a split at no key":       sampleBatch("02", "000900"),
-		"no parts":                sampleBatch("03", "01"+"01"+sampleWrite+"0002"),
-		"no writes":               sampleBatch("04", "0000"),
-		"writes of version 3":     sampleBatch("03", "0001"+sampleWrite),
-		"a commit of version 4":   sampleBatch("04", "020105"),
-		"a date that has passed":  sampleBatch("04", "0704"+"0001"+sampleWrite+sampleKept),
-		"a date and a plain key":  sampleBatch("04", "0705"+"0001"+sampleWrite+"01016a0000"),
-		"a date and a version":    sampleBatch("04", "0705"+"0001"+sampleID+"0000026b000176"+sampleKept),
-		"parts with a later date": sampleBatch("04", "0706"+"4100"+"01"+sampleID+"01"+"010001640000"+"0000"+"02"),
-		"a dated commit":          sampleBatch("04", "0705"+"020105"),
-		"a rollback to itself":    sampleBatch("03", "0603"),
-		"an unknown action":       sampleBatch("03", "03"),
+		"nothing":                sampleBatch("02", "000000"),
+		"writes and a split":     sampleBatch("02", "01"+sampleWrite+"09016d"),
+		"a split at no key":      sampleBatch("02", "000900"),
+		"no parts":               sampleBatch("03", "01"+"01"+sampleWrite+"0002"),
+		"no writes":              sampleBatch("04", "0000"),
+		"writes of version 3":    sampleBatch("03", "0001"+sampleWrite),
+		"a commit of version 4":  sampleBatch("04", "020105"),
+		"a date that has passed": sampleBatch("04", "0704"+"0001"+sampleWrite+sampleKept),
+		"a date and a plain key": sampleBatch("04", "0705"+"0001"+sampleWrite+"01016a0000"),
+		"a date and a version":   sampleBatch("04", "0705"+"0001"+sampleID+"0000026b000176"+sampleKept),
+		"parts with a far date":  sampleBatch("04", "0707"+"4100"+"01"+sampleID+"01"+"010001640000"+"0000"+"02"),
+		"a dated commit":         sampleBatch("04", "0705"+"020105"),
+		"a rollback to itself":   sampleBatch("03", "0603"),
+		"an unknown action":      sampleBatch("03", "03"),
 	} {
 		if codec.Decode(raw, new(Batch)) == nil {
 			t.Errorf("a batch with %s was decoded", name)

@@ -2,9 +2,9 @@ package wire
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/idtable"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
@@ -19,11 +19,30 @@ type Offer struct {
 	Fingerprint Fingerprint
 	// Here is how many of the transaction's operations lie in this shard, and Total how many it has.
 	Here, Total uint8
-	// Needs has the earlier parts that were the last to write its pages, ascending. Delta is right only with them.
+	// Needs has the earlier parts that were the last to write its pages, ascending. Its Moves are right only with them.
 	Needs []uint16
 	// Checkers has the earlier parts that check a key which it writes, ascending. It can be taken with none of them.
 	Checkers []uint16
-	Delta    Commitment
+	// Moves has one for each page that it changes.
+	Moves []Move
+}
+
+// A Move changes a shard's commitment by a multiple of one of the Units of its Offers.
+type Move struct {
+	Unit uint32
+	By   scheme.Scalar // the difference of two digests of a page
+}
+
+// Walk implements codec.Walker.
+func (m *Move) Walk(c *codec.C) {
+	codec.Uint(c, &m.Unit)
+	var by [32]byte
+	if !c.Decoding() {
+		by = m.By.Bytes()
+	}
+	if c.Fixed(by[:]); c.Decoding() && m.By.SetBytesCanonical(by[:]) != nil {
+		c.Fail("a move is out of range")
+	}
 }
 
 // Walk implements codec.Walker.
@@ -34,11 +53,11 @@ func (o *Offer) Walk(c *codec.C) {
 	codec.Uint(c, &o.Total)
 	codec.Each(c, &o.Needs, codec.Uint[uint16])
 	codec.Each(c, &o.Checkers, codec.Uint[uint16])
-	o.Delta.Walk(c)
+	codec.List(c, &o.Moves)
 }
 
 // Writes reports whether the part changes a record.
-func (o *Offer) Writes() bool { return !o.Delta.Data.IsInfinity() }
+func (o *Offer) Writes() bool { return len(o.Moves) > 0 }
 
 // Offers are those of an attestation's head. They count only in a seal of that head in Epoch, and
 // only if both attesters give the same Epoch and Hash (T4).
@@ -49,9 +68,10 @@ type Offers struct {
 	Work uint32
 	// The rest comes from the primary only. List is ascending by Part, and may be empty.
 	List []Offer
-	// Arranging, unless nil, splits and merges the pages on which the List was worked out. It
-	// is taken if and only if an offer is that Writes (T3).
-	Arranging *Commitment
+	// All is the shard's commitment if every offer is taken.
+	All Commitment
+	// Units has what adding 1 to each changed slot does to that. So the leader can subtract an offer, and needs no opening key.
+	Units []Commitment
 	// Failed has the batch's parts whose conditions are false. It is a hint, and not attested.
 	Failed []Fingerprint
 	// Contested, another hint, has those with a key that plain writes or other parts have lately had.
@@ -66,29 +86,18 @@ func (o *Offers) Walk(c *codec.C) {
 	codec.List(c, &o.List)
 	walkFingerprints(c, &o.Failed)
 	o.Contested.Walk(c)
-	codec.Optional(c, &o.Arranging)
+	o.All.Walk(c)
+	codec.List(c, &o.Units)
 }
 
-// Sum returns the hash of all that a backup computes of o.
+// Sum returns the hash of all that a backup computes of o, which is all but the terms and the hints.
 func (o *Offers) Sum() Hash {
-	sum := HashOffers(o.List)
-	if o.Arranging == nil {
-		return sum
+	computed := Offers{List: o.List, All: Commitment{Data: o.All.Data}, Units: make([]Commitment, len(o.Units))}
+	for i := range o.Units {
+		computed.Units[i].Data = o.Units[i].Data
 	}
-	// No offer starts like this, since that is beyond MaxParts.
-	data := o.Arranging.Data.Bytes()
-	return sha256.Sum256(slices.Concat([]byte("\xff\xffarranging"), sum[:], data[:]))
-}
-
-// HashOffers returns the hash of all that a backup computes of some offers, which is all but their terms.
-func HashOffers(offers []Offer) Hash {
-	h, buf := sha256.New(), make([]byte, 0, 256)
-	for _, o := range offers {
-		o.Delta.Terms = nil
-		buf = codec.Append(buf[:0], &o)
-		h.Write(buf)
-	}
-	return Hash(h.Sum(nil))
+	const usualBytes = 128
+	return sha256.Sum256(codec.Append(make([]byte, 0, usualBytes*(2+len(o.List))), &computed))
 }
 
 // A Bitmap is a set of a batch's parts. Part i is bit i%8 of byte i/8, and the last byte is not zero.

@@ -17,7 +17,7 @@ type Backlog struct {
 	Room, LateRoom uint32
 	// WasLate says that a recent round of the node was. Parts that were decided long ago can make this one seem so.
 	WasLate bool
-	// Slow says that one of its shards needs the whole time between two beats for its offers.
+	// Slow says that one of its shards offers only for beats, and so counts on the offbeats between them being sealed.
 	Slow  bool
 	Parts []WaitingPart
 }

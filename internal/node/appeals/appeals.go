@@ -327,8 +327,9 @@ func (d *Docket) outlivesBatch(epochs uint64, elapsed time.Duration) bool {
 // holdAgainstPrimary counts the time since an appeal was last passed on, in which it has not been dealt with.
 func (d *Docket) holdAgainstPrimary(a *appeal) {
 	// A batch that is overdue may hold up the next, and brings a complaint of its own unless the cut moves.
+	// Offers that miss their date bring none, since a rollback moves it.
 	overdue, _ := a.shard.Waited()
-	stalled := overdue > 0 && a.shard.State().CutEpoch <= a.passedEpoch
+	stalled := overdue > 0 && a.shard.State().CutEpoch <= a.passedEpoch && a.datedFor != d.session.Epoch()
 	if a.passedEpoch == 0 || d.session.Epoch() > a.passedEpoch+d.reviewEpochs() || stalled {
 		return
 	}

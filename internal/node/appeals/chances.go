@@ -23,6 +23,7 @@ const excuseTime = time.Minute
 // A round is what a backup knows of the parts that one seal could take.
 type round struct {
 	epoch, seq uint64
+	judged     uint64 // the epoch in which it began
 	parts      []triedPart
 	crowded    bool // an honest primary would have turned others away
 	taken      wire.Bitmap
@@ -74,8 +75,8 @@ func (c *chances) noteBatch(b *replica.Batch) {
 	if len(parts) == 0 {
 		return
 	}
-	r := c.at(b.Body.Judged + 1)
-	r.seq, r.parts, r.crowded = b.Seq, make([]triedPart, len(parts)), replica.Crowded(parts)
+	r := c.at(b.Body.OfferEpoch())
+	r.judged, r.seq, r.parts, r.crowded = b.Body.Judged, b.Seq, make([]triedPart, len(parts)), replica.Crowded(parts)
 	for i := range parts {
 		p := &parts[i]
 		r.parts[i] = triedPart{id: p.ID, alone: len(p.Own()) == len(p.Ops)}
@@ -115,12 +116,12 @@ func (c *chances) judge(r *round, interval time.Duration) {
 		c.excuseCrowd(r)
 	}
 	before := c.left
-	if c.leftIn+1 != r.epoch {
+	if c.leftIn != r.judged {
 		before = nil
 	}
 	c.left, c.leftIn = map[wire.RequestID]bool{}, r.epoch
 	for i, p := range r.parts {
-		if before[p.id] && (p.alone || r.epoch <= replica.HeldUntil(p.id)) {
+		if before[p.id] && (p.alone || r.judged < replica.HeldUntil(p.id)) {
 			c.excuses[0][excuse{id: p.id}] = r.epoch
 		}
 		if !r.taken.Has(i) {

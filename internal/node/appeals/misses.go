@@ -20,6 +20,8 @@ type rivalry struct {
 	// behind went first for behindEpoch, which was right only if it was favoured.
 	behind      wire.Fingerprint
 	behindEpoch uint64
+	// datedFor is the date of the last batch with parts, if it had one.
+	datedFor uint64
 }
 
 // Computed looks at the batches of s that have just been computed.
@@ -42,6 +44,9 @@ func (d *Docket) Computed(s *shards.Shard, batches []*replica.Batch) {
 }
 
 func (d *Docket) noteRivalsIn(b *replica.Batch, a *appeal) {
+	if len(b.Body.Parts()) > 0 {
+		a.datedFor = b.Body.Date()
+	}
 	own := a.part.Own()
 	find := func(key []byte) (int, bool) {
 		return slices.BinarySearchFunc(own, key, func(op wire.Op, key []byte) int { return bytes.Compare(op.Key, key) })
@@ -59,7 +64,7 @@ func (d *Docket) noteRivalsIn(b *replica.Batch, a *appeal) {
 		if !b.Met[i] || !slices.ContainsFunc(parts[i].Own(), takesKey) {
 			continue
 		}
-		a.behind, a.behindEpoch = parts[i].Fingerprint(), b.Body.Judged+1
+		a.behind, a.behindEpoch = parts[i].Fingerprint(), b.Body.OfferEpoch()
 		passed := slices.ContainsFunc(d.held, func(other *appeal) bool { return other.part.Fingerprint() == a.behind })
 		if passed || !a.shard.GoesFirst(d.session.Self(), b.Body.Judged) {
 			a.rightfulSeq = b.Seq

@@ -1,9 +1,8 @@
 // Package offers works out what a shard offers the sealers for the parts of a batch (T3).
 //
-// Whichever offers the sealers take, provided that each comes with those that it needs, the sum of
-// their deltas is what [store.Store.Take] then does to the commitment. If none comes with one of its
-// checkers, no two share a key that either writes, so they may be thought of as happening in any order.
-// Every replica gets the same list.
+// Whichever offers the sealers take, provided that each comes with those that it needs, the commitment with all of them less
+// the moves of the others is that of [store.Trial.Take]. If none comes with one of its checkers, no two share a key that
+// either writes, so they may be thought of as happening in any order. Every replica gets the same list.
 package offers
 
 import (
@@ -30,10 +29,9 @@ type List struct {
 	offers    []wire.Offer
 	failed    []wire.Fingerprint
 	contested []uint64 // the hashes of the parts' keys that plain writes have written, or that several parts would
-	// states has the slots before the first offer, and after each.
-	states []commitment.Vector
-	// unarranged, unless nil, has them before pages were split or merged for the offers.
-	unarranged *commitment.Vector
+	// All is the version in which every offer is taken.
+	All   *store.Version
+	slots []uint32 // that the offers change, ascending
 }
 
 // A use is what has been done to a key that some part names.
@@ -43,9 +41,9 @@ type use struct {
 	writers        int // among the parts
 }
 
-// Make returns the offers for the parts of a trial, which it spends. cut has the plain writes since the sealed cut.
-func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
-	l := &List{states: []commitment.Vector{trial.Values()}}
+// Make returns the offers for the parts of an arranged trial. cut has the plain writes since the sealed cut.
+func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) (*List, error) {
+	l := &List{offers: make([]wire.Offer, 0, len(parts))}
 	uses, lastOn, rehashed := l.usesOf(parts, cut), map[int]uint16{}, 0
 	for i := range parts {
 		part := &parts[i]
@@ -80,23 +78,34 @@ func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
 		slices.Sort(offer.Needs)
 		slices.Sort(offer.Checkers)
 		offer.Needs, offer.Checkers = slices.Compact(offer.Needs), slices.Compact(offer.Checkers)
-		trial.Write(part)
-		l.offers, l.states = append(l.offers, offer), append(l.states, trial.Values())
+		trial.Offer(i, part)
+		l.offers = append(l.offers, offer)
 	}
-	return l
+	all, moves, err := trial.Guess()
+	if l.All = all; err == nil {
+		l.addMoves(moves)
+	}
+	return l, err
 }
 
-// MakeArranged is Make for parts that [store.Store.TakeArranged] will take.
-func MakeArranged(trial *store.Trial, parts []wire.Txn, cut []Plain) (*List, error) {
-	arranged, err := trial.Arranged(parts)
-	if err != nil {
-		return nil, err
+// addMoves is given those of each part.
+func (l *List) addMoves(moves [][]store.Move) {
+	for _, own := range moves {
+		for _, m := range own {
+			l.slots = append(l.slots, m.Slot)
+		}
 	}
-	l := Make(arranged, parts, cut)
-	if arranged != trial {
-		l.unarranged = new(trial.Values())
+	all := make([]wire.Move, 0, len(l.slots))
+	slices.Sort(l.slots)
+	l.slots = slices.Compact(l.slots)
+	for i := range l.offers {
+		first := len(all)
+		for _, m := range moves[l.offers[i].Part] {
+			unit, _ := slices.BinarySearch(l.slots, m.Slot)
+			all = append(all, wire.Move{Unit: uint32(unit), By: m.By})
+		}
+		l.offers[i].Moves = slices.Clip(all[first:])
 	}
-	return l, nil
 }
 
 // bars reports whether an operation on the key has to wait for another epoch. A plain write must show
@@ -144,27 +153,16 @@ func pagesWritten(trial *store.Trial, ops []wire.Op) (places []int, added int) {
 	return places, added
 }
 
-// Attest computes the deltas, and returns what a member attests for the given epoch (T4).
+// Attest returns what a member attests for the given epoch (T4), given the commitment of All.
 // Only the primary's has the list itself, with terms.
-func (l *List) Attest(slice *commitment.Slice, epoch uint64, primary bool) (*wire.Offers, error) {
-	moves := make([]commitment.Move, len(l.offers))
-	for i := range moves {
-		moves[i] = commitment.Move{Slice: slice, From: l.states[i], To: l.states[i+1]}
-	}
-	if l.unarranged != nil {
-		moves = append(moves, commitment.Move{Slice: slice, From: *l.unarranged, To: l.states[0]})
-	}
-	deltas, err := commitment.Deltas(moves, primary)
+func (l *List) Attest(all wire.Commitment, slice *commitment.Slice, epoch uint64, primary bool) (*wire.Offers, error) {
+	units, err := slice.Units(l.slots, primary)
 	if err != nil {
 		return nil, err
 	}
-	list := slices.Clone(l.offers)
-	for i := range list {
-		list[i].Delta = wire.Commitment(deltas[i])
-	}
-	out := &wire.Offers{Epoch: epoch, List: list, Failed: l.failed}
-	if l.unarranged != nil {
-		out.Arranging = new(wire.Commitment(deltas[len(list)]))
+	out := &wire.Offers{Epoch: epoch, List: l.offers, Failed: l.failed, All: all, Units: make([]wire.Commitment, len(units))}
+	for i := range units {
+		out.Units[i] = wire.Commitment(units[i])
 	}
 	if out.Hash = out.Sum(); !primary {
 		return &wire.Offers{Epoch: epoch, Hash: out.Hash}, nil

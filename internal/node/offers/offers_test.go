@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,10 +25,13 @@ const number, pageRecords = 5, 4
 // A shard is one replica's real store and opening key.
 type shard struct {
 	*testing.T
-	setup      *committest.Setup
-	store      *store.Store
-	version    *store.Version
-	formatFour bool
+	setup        *committest.Setup
+	store        *store.Store
+	version      *store.Version
+	trial        *store.Trial
+	formatFour   bool
+	guessedPages int
+	replays      bool // it makes no offers
 }
 
 func newShard(t *testing.T, memoryBytes int64) *shard {
@@ -58,35 +62,35 @@ func (s *shard) offer(writes []wire.Write, parts []wire.Txn, primary bool) *wire
 	}
 	v, applied, err := s.store.ApplyWith(new(store.Aids), s.version, s.version.Seq()+1, writes, visits)
 	s.must(err)
-	trial, err := s.store.Try(v, parts)
-	s.must(err)
-	var list *offers.List
-	if cut := []offers.Plain{{Writes: writes, Applied: applied}}; s.formatFour {
-		list = offers.Make(trial, parts, cut)
-	} else {
-		list, err = offers.MakeArranged(trial, parts, cut)
-		s.must(err)
-	}
-	attested, err := list.Attest(s.setup.Slice(s.T, number), 1, primary)
-	s.must(err)
 	s.version = v
+	s.trial, err = s.store.Try(v, parts)
+	s.must(err)
+	if s.formatFour {
+		s.must(s.trial.Arrange(nil))
+	}
+	if s.must(s.trial.Arrange(parts)); s.replays {
+		return nil
+	}
+	list, err := offers.Make(s.trial, parts, []offers.Plain{{Writes: writes, Applied: applied}})
+	s.must(err)
+	s.guessedPages = list.All.SlotsUsed()
+	attested, err := list.Attest(wire.Commitment(s.reportOf(list.All)), s.setup.Slice(s.T, number), 1, primary)
+	s.must(err)
 	return attested
 }
 
 func (s *shard) take(parts []wire.Txn, taken wire.Bitmap) {
-	take := s.store.TakeArranged
-	if s.formatFour {
-		take = s.store.Take
-	}
-	v, err := take(s.version, s.version.Seq()+1, parts, taken)
+	v, err := s.trial.Take(parts, taken)
 	s.must(err)
 	s.must(s.store.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq()}}))
 	s.version = v
 }
 
 // report computes the commitment from nothing.
-func (s *shard) report() commitment.Report {
-	job := commitment.Job{Prover: s.setup.Prover(s.T, number), Seq: s.version.Seq(), Values: s.version.Values()}
+func (s *shard) report() commitment.Report { return s.reportOf(s.version) }
+
+func (s *shard) reportOf(v *store.Version) commitment.Report {
+	job := commitment.Job{Prover: s.setup.Prover(s.T, number), Seq: v.Seq(), Values: v.Values()}
 	reports, err := commitment.Prepare([]commitment.Job{job})
 	s.must(err)
 	return reports[0]
@@ -173,11 +177,15 @@ func inBothFormats(t *testing.T, test func(t *testing.T, formatFour bool)) {
 }
 
 // The backup has too little memory to keep any page, so it takes other paths through the store.
-func TestT7TheDeltasThatAreTakenAddUpToTheCommitBatch(t *testing.T) { inBothFormats(t, addUpDeltas) }
+// A third replica makes no offers, and so has no guess to subtract from.
+func TestT7AllTheOffersLessTheDroppedOnesAreTheCommitBatch(t *testing.T) {
+	inBothFormats(t, addUpDeltas)
+}
 
 func addUpDeltas(t *testing.T, formatFour bool) {
 	primary, backup, random := newShard(t, 16<<20), newShard(t, 1<<10), rand.New(rand.NewPCG(1, 2))
-	primary.formatFour, backup.formatFour = formatFour, formatFour
+	third := newShard(t, 1<<20)
+	primary.formatFour, backup.formatFour, third.formatFour, third.replays = formatFour, formatFour, formatFour, true
 	want, chained := map[string]wire.Hash{}, 0
 	for epoch := range 120 {
 		randomOp := func(key int) wire.Op {
@@ -209,36 +217,42 @@ func addUpDeltas(t *testing.T, formatFour bool) {
 			t.Fatalf("epoch %d: the backup attests %+v, and the primary %x", epoch, got, attested.Hash)
 		}
 
-		sum := primary.report()
-		add := func(delta *wire.Commitment) {
-			sum.Data = curve.Add(&sum.Data, &delta.Data)
-			for i := range sum.Terms {
-				sum.Terms[i] = curve.Add(&sum.Terms[i], &delta.Terms[i])
+		third.offer(writes, parts, false)
+		for _, unit := range append(attested.Units, attested.All) {
+			if bad := primary.setup.Checker.CheckReports([]uint32{number}, []commitment.Report{commitment.Report(unit)}, rand.NewChaCha8([32]byte{})); bad != nil {
+				t.Fatalf("epoch %d: a unit or the sum fails the sealers' check", epoch)
 			}
+		}
+		sum, changes := commitment.Report(attested.All), false
+		subtract := func(from *curve.Point, unit curve.Point, by curve.Scalar) {
+			from.Sub(from, unit.ScalarMultiplication(&unit, by.BigInt(new(big.Int))))
 		}
 		var taken wire.Bitmap
 		for _, o := range attested.List {
-			delta := []commitment.Report{commitment.Report(o.Delta)}
-			if bad := primary.setup.Checker.CheckReports([]uint32{number}, delta, rand.NewChaCha8([32]byte{})); bad != nil {
-				t.Fatalf("epoch %d: a delta fails the sealers' check", epoch)
-			}
 			if random.IntN(4) == 0 || slices.ContainsFunc(o.Needs, func(i uint16) bool { return !taken.Has(int(i)) }) {
+				for _, m := range o.Moves {
+					subtract(&sum.Data, attested.Units[m.Unit].Data, m.By)
+					for i := range sum.Terms {
+						subtract(&sum.Terms[i], attested.Units[m.Unit].Terms[i], m.By)
+					}
+				}
 				continue
 			}
 			taken.Add(int(o.Part))
-			chained += len(o.Needs)
-			if add(&o.Delta); attested.Arranging != nil && o.Writes() {
-				add(attested.Arranging)
-				attested.Arranging = nil
-			}
+			chained, changes = chained+len(o.Needs), changes || o.Writes()
 			for _, op := range parts[o.Part].Ops {
 				apply(op)
 			}
 		}
-		for _, s := range []*shard{primary, backup} {
-			s.take(parts, taken)
+		if !changes {
+			sum = primary.report()
+		}
+		for _, s := range []*shard{third, primary, backup} {
+			if s.take(parts, taken); s.version.Totals() != third.version.Totals() {
+				t.Fatalf("epoch %d: the totals are %v, and %v without a guess", epoch, s.version.Totals(), third.version.Totals())
+			}
 			if got := s.report(); got.Data != sum.Data || !slices.Equal(got.Terms, sum.Terms) {
-				t.Fatalf("epoch %d: the deltas do not add up to the commitment", epoch)
+				t.Fatalf("epoch %d: the offers do not add up to the commitment", epoch)
 			}
 			if got, _ := s.records(); !maps.Equal(got, want) {
 				t.Fatalf("epoch %d: the store has other records", epoch)
@@ -288,10 +302,9 @@ func TestPartsThatPileOnOnePageWaitOnceTheyCostTooMuch(t *testing.T) {
 
 func TestT3PartsThatChangeNoRecordMoveNoPage(t *testing.T) {
 	s := newShard(t, 1<<20)
-	run := func(taken wire.Bitmap, parts ...wire.Txn) *wire.Offers {
-		attested := s.offer(nil, parts, true)
+	run := func(taken wire.Bitmap, parts ...wire.Txn) {
+		s.offer(nil, parts, true)
 		s.take(parts, taken)
-		return attested
 	}
 	// The first leaves a page overfull, and the last leaves two that could be one.
 	for _, before := range [][]string{{"+a +b +c +d +e +f +g +h +i"}, {"+j", "-b -c -d -e -f"}} {
@@ -299,11 +312,24 @@ func TestT3PartsThatChangeNoRecordMoveNoPage(t *testing.T) {
 			run(wire.Bitmap{1}, part(ops))
 		}
 		want := s.report().Data
-		if run(wire.Bitmap{1}, part("+a -z"), part("-g")).Arranging == nil {
+		pages := s.version.SlotsUsed()
+		if run(wire.Bitmap{1}, part("+a -z"), part("-g")); s.guessedPages == pages {
 			t.Fatalf("after %q no page is due", before)
 		}
 		if s.report().Data != want {
 			t.Errorf("after %q the commitment has changed, and no record has", before)
 		}
+	}
+}
+
+func TestAPageWithADroppedOfferStaysCached(t *testing.T) {
+	s := newShard(t, 1<<20)
+	s.offer([]wire.Write{{Key: []byte("a"), Value: []byte("old")}}, nil, true)
+	parts := []wire.Txn{part("+b"), part("+a +c")}
+	s.offer(nil, parts, true)
+	s.take(parts, wire.Bitmap{1})
+	reads := s.store.Stats().PageReads
+	if s.offer(nil, parts, true); s.store.Stats().PageReads > reads {
+		t.Error("the page was read again")
 	}
 }

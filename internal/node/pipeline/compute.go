@@ -165,7 +165,7 @@ func (c *Computer) Compute(tasks []*Task) {
 
 func (c *Computer) apply(t *Task) (err error) {
 	t.results = make([]replica.Computed, len(t.batches))
-	version := t.from.Version
+	version, previous := t.from.Version, &t.from
 	for i, batch := range t.batches {
 		r := &t.results[i]
 		switch action := batch.Body.Action.(type) {
@@ -174,7 +174,7 @@ func (c *Computer) apply(t *Task) (err error) {
 		case *wire.Rollback:
 			err = c.applyRollback(t, r, version, batch.Seq, action)
 		case *wire.Commit:
-			r.Version, err = t.offering.ApplyCommit(t.results, i, version, action)
+			r.Version, err = txn.Take(previous, action)
 		case *wire.SplitOff:
 			err = c.applySplit(t, r, version, batch.Seq, action)
 		case *wire.Merge:
@@ -186,7 +186,7 @@ func (c *Computer) apply(t *Task) (err error) {
 		if err != nil {
 			return err
 		}
-		version = r.Version
+		version, previous = r.Version, r
 	}
 	t.cold = !t.attests && !c.store.Caches(version.Shard())
 	return nil
@@ -245,12 +245,44 @@ func (c *Computer) moveCommitments(tasks []*Task) error {
 			return err
 		}
 	}
-	return work.run()
+	if err := work.run(); err != nil {
+		return err
+	}
+	return c.moveGuesses(tasks)
 }
 
+// moveGuesses follows the curve work of the tasks' own batches, and completes their offers.
+func (c *Computer) moveGuesses(tasks []*Task) error {
+	work := curveWork{budget: c.terms}
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *Task) bool { return t.last().Guess == nil })
+	for _, t := range tasks {
+		if last := t.last(); t.prepare {
+			work.prepare(t.prover, last.Guess, t.attests)
+		} else {
+			work.move(t.slice, last, last.Guess, true)
+		}
+	}
+	if len(tasks) == 0 {
+		return nil
+	}
+	err := work.run()
+	for _, t := range tasks {
+		if err == nil {
+			err = t.offering.Attest(t.last())
+		}
+	}
+	return err
+}
+
+func (t *Task) last() *replica.Computed { return &t.results[len(t.results)-1] }
+
 func (c *Computer) planCurveWork(work *curveWork, t *Task) error {
+	before, known := &t.from, true
+	if before.Guess != nil && t.batches[0].Body.Commit() != nil {
+		before = before.Guess // Only the offers that were dropped are left to move.
+	}
 	// The prover may still hold terms of batches that were since abandoned.
-	t.prover.DropAfter(t.fromSeq)
+	t.prover.DropAfter(before.Version.Seq())
 	if !t.prepare {
 		t.prover.Follow()
 	} else if !t.prover.Ready(!t.attests) {
@@ -258,7 +290,6 @@ func (c *Computer) planCurveWork(work *curveWork, t *Task) error {
 			State: commitment.State{Prover: t.prover, Seq: t.fromSeq, Data: t.from.Data}, Values: t.from.Version.Values(),
 		})
 	}
-	before, known := &t.from, true
 	for i := range t.results {
 		r := &t.results[i]
 		last := i == len(t.results)-1

@@ -175,7 +175,7 @@ func eachWrite(b *wire.Batch, use func(w *wire.Write, part int, ifChanged bool))
 					continue
 				}
 				alone := wire.Txn{Ops: []wire.Op{op}}
-				for k, effect := range alone.WithVersions(action.Kept, b.Judged+1, func(*wire.Op) bool { return true }).Ops {
+				for k, effect := range alone.WithVersions(action.Kept, b.OfferEpoch(), func(*wire.Op) bool { return true }).Ops {
 					use(&wire.Write{Key: effect.Key, Value: effect.Value, Delete: effect.Kind == wire.OpDelete}, i, k > 0)
 				}
 			}

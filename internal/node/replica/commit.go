@@ -41,10 +41,13 @@ func (r *Replica) AwaitsCommit() bool {
 // Epoch returns the newest epoch that the replica has heard of.
 func (r *Replica) Epoch() uint64 { return r.epoch }
 
-// offersOf returns the offers to attest with b. They are good for one epoch, and are right only
-// if the primary has named the cut that b would be sealed on (T4).
+// offersOf returns the offers to attest with b. They are good for one epoch, and are right only if the primary has
+// named the cut that was sealed as it closed b (T4). A seal since then leaves fewer writes beside them than they allow for.
 func (r *Replica) offersOf(b *Batch) *wire.Offers {
-	if b.Offers == nil || b.Offers.Epoch != r.epoch+1 || b.Body.Action.(*wire.Requests).CutSeq != r.state.Cut.Seq {
+	if b.Offers == nil || b.Offers.Epoch <= r.epoch {
+		return nil
+	}
+	if named, cut := b.Body.Action.(*wire.Requests).CutSeq, r.state.Cut.Seq; named > cut || named < cut && r.epoch == b.Body.Judged {
 		return nil
 	}
 	return b.Offers

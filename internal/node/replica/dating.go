@@ -83,8 +83,12 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 		r.plain.putOffAll()
 	}
 	date = max(pending, r.likelyDate(), r.keys.date)
-	if partsDue && date > next && d.gaveWay < partRounds {
-		d.restsUntil = next // Offers are only for the next epoch (T4).
+	offerEpoch := next
+	if r.parts.slow {
+		offerEpoch = r.epoch + wire.MaxOfferLead
+	}
+	if partsDue && date > offerEpoch && d.gaveWay < partRounds {
+		d.restsUntil = next
 	}
 	// Another date would keep the plain writes waiting for longer.
 	if r.epoch < d.restsUntil || pending != 0 && date > pending && r.plain.laterBytes > 0 {
@@ -93,7 +97,9 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 	if r.kept.bytes == 0 {
 		date = pending
 	}
-	withParts = partsDue && date <= next
+	if withParts = partsDue && date <= offerEpoch; withParts && r.parts.slow {
+		date = offerEpoch
+	}
 	if withParts && r.epoch < d.restsUntil && r.kept.laterBytes > 0 {
 		d.gaveWay++
 	}
@@ -113,7 +119,7 @@ func (r *Replica) closePlain(b *Batch, proofs *wire.ProofMeter) (size int) {
 
 func (r *Replica) closeKept(b *Batch, proofs *wire.ProofMeter) (size int) {
 	if r.kept.bytes == 0 {
-		return 0 // It is dated only because it follows another.
+		return 0 // It is dated only for its parts, or because it follows another.
 	}
 	r.dating.keptNext, r.dating.gaveWay = false, 0
 	r.keys.begin(b.Body.Date(), len(r.kept.waiting))

@@ -9,7 +9,7 @@ import (
 
 // This file is what a primary does with the parts of transactions (T2, T9).
 //
-// A part in a batch may be taken in the epoch after that batch's judged epoch, and never later. Until
+// A part in a batch may be taken in that batch's OfferEpoch, and in no other. Until
 // the primary has heard of that epoch it answers none. Then it answers those that are decided, and the
 // others are admitted again as if they had just come.
 
@@ -36,7 +36,8 @@ type Part struct {
 	rank  uint8 // of the favour that the seal of that batch gave it (T5)
 	turn  Turn
 	// satOut says that its turn has kept it from the last batch.
-	satOut bool
+	satOut   bool
+	measured Load // zero until it is first needed
 }
 
 // A partWaiter awaits the outcome of the part at index in a batch.
@@ -54,7 +55,12 @@ type Load struct {
 // Plus returns l with sign times o added.
 func (l Load) Plus(sign int, o Load) Load { return Load{l.Work + sign*o.Work, l.Bytes + sign*o.Bytes} }
 
-func (p *Part) load() Load { return Load{WorkOf(p.Txn), p.Txn.Size()} }
+func (p *Part) load() Load {
+	if p.measured.Bytes == 0 {
+		p.measured = Load{WorkOf(p.Txn), p.Txn.Size()}
+	}
+	return p.measured
+}
 
 // partQueue has a primary's parts.
 type partQueue struct {
@@ -64,12 +70,13 @@ type partQueue struct {
 	backlog, ordered Load
 	turns            Turns
 	freeWork         int // of the backlog
+	slow             bool
 }
 
 func (q *partQueue) add(p *Part) {
 	q.waiting, q.backlog = append(q.waiting, p), q.backlog.Plus(1, p.load())
 	if p.turn = q.turns.Of[p.Txn.Fingerprint()]; p.turn == Free {
-		q.freeWork += WorkOf(p.Txn)
+		q.freeWork += p.load().Work
 	}
 }
 
@@ -87,6 +94,9 @@ func (q *partQueue) joins(p *Part) bool {
 	}
 	return ok
 }
+
+// SetSlow says whether the next offers are to be for the epoch after the next (T10).
+func (r *Replica) SetSlow(slow bool) { r.parts.slow = slow }
 
 // Backlog measures the parts that wait for a batch.
 func (r *Replica) Backlog() Load { return r.parts.backlog }
@@ -117,10 +127,10 @@ func (r *Replica) expireParts() {
 	}
 }
 
-// Offering reports whether the next seal may take parts of the head. No batch follows it until then (T4).
+// Offering reports whether a coming seal may take parts of the head. No batch follows it until then (T4).
 func (r *Replica) Offering() bool {
 	head := r.Head()
-	return head != nil && len(head.Body.Parts()) > 0 && head.Body.Judged >= r.epoch
+	return head != nil && len(head.Body.Parts()) > 0 && head.Body.OfferEpoch() > r.epoch
 }
 
 // closeParts moves the waiting parts into b, or as many as make so much work.
@@ -160,7 +170,7 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 			q.pending[p.Txn.Fingerprint()] = place{b, len(requests.Parts)}
 			q.joins(p)
 			requests.Parts, requests.CutSeq = append(requests.Parts, *p.Txn), r.base.Seq
-			size += p.Txn.Size()
+			size += p.load().Bytes
 			proofs.Add(&p.Txn.Proof)
 		}
 	}
@@ -175,7 +185,7 @@ func (r *Replica) Lapse() {
 		return
 	}
 	for _, b := range r.After(r.state.Cut.Seq) {
-		if b.Body.Judged < r.epoch && b.computed() {
+		if b.Body.OfferEpoch() <= r.epoch && b.computed() {
 			r.answerParts(b, func(w partWaiter) (done bool) {
 				if b.Met[w.index] {
 					r.retry(w.Part, b, 0)
@@ -190,7 +200,7 @@ func (r *Replica) Lapse() {
 func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 	var favoured wire.Ranks
 	var doomed wire.Bitmap
-	if s := &r.state; s.CutEpoch == cut.epoch && b.Body.Judged+1 == cut.epoch {
+	if s := &r.state; s.CutEpoch == cut.epoch && b.Body.OfferEpoch() == cut.epoch {
 		favoured, doomed = s.Favoured, s.Doomed
 	}
 	r.answerParts(b, func(w partWaiter) bool {

@@ -56,7 +56,7 @@ func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, fr
 	for _, p := range parts[:min(len(parts), most)] {
 		w := wire.WaitingPart{
 			Fingerprint: p.Txn.Fingerprint(), Shard: r.Shard(), IDEpoch: p.Txn.ID.Epoch, Sender: senders.Of(p.Txn),
-			Work: uint16(WorkOf(p.Txn)), Places: uint16(1 + p.Txn.Size()/(MaxBatchBytes/wire.MaxParts)),
+			Work: uint16(p.load().Work), Places: uint16(1 + p.load().Bytes/(MaxBatchBytes/wire.MaxParts)),
 		}
 		w.Here, w.Total = p.Txn.Signed()
 		if turn := r.parts.turns.Of[w.Fingerprint]; turn == Free && !r.parts.turns.Full {

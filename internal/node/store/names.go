@@ -21,8 +21,10 @@ type (
 	Lookup = pages.Lookup
 	// A PageRoom is the memory of some pages and their trees.
 	PageRoom = pages.PageRoom
-	// A Trial works out the parts of transactions on copies of their pages.
+	// A Trial works out what the parts of transactions would do.
 	Trial = pages.Trial
+	// A Move is how far one of them changes a slot.
+	Move = pages.Move
 )
 
 // These belong to versions on disk.

@@ -29,7 +29,7 @@ func (f *Flow) ReportBacklog() {
 	room := f.budget.Allows(math.MaxInt32)
 	backlog, senders := &wire.Backlog{Home: f.session.Home(), Room: uint32(room), WasLate: f.budget.WasLate()}, replica.Senders{}
 	for i, s := range waiting {
-		backlog.Slow = backlog.Slow || f.slow(s)
+		backlog.Slow = backlog.Slow || f.skipsOffbeats(s)
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
 		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, f.budget.Share(s.FreeWork(), f.all.freeWork))
 	}

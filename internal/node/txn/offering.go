@@ -24,8 +24,6 @@ type Offering struct {
 	leads   bool
 	batches []*replica.Batch // the job reads only their bodies
 
-	parts       []wire.Txn // the Effects of the batch before them
-	provisional bool       // as in its Requests
 	// wanted says that the last batch is to get offers. earlier then has the plain writes
 	// that come after its CutSeq, and before the run.
 	wanted  bool
@@ -41,9 +39,9 @@ func isProvisional(b *replica.Batch) bool {
 // Plan runs on the loop, for the batches of s that follow from. Only a member needs offers, and only while
 // they may be taken. Nothing else depends on them, so a replay does without.
 func Plan(store *store.Store, s *shards.Shard, from *replica.Batch, batches []*replica.Batch) Offering {
-	o := Offering{store: store, slice: s.Slice(), leads: s.Leads(), batches: batches, parts: from.Effects, provisional: isProvisional(from)}
+	o := Offering{store: store, slice: s.Slice(), leads: s.Leads(), batches: batches}
 	last := batches[len(batches)-1]
-	if len(last.Body.Parts()) == 0 || !s.Member() || last.Body.Judged < s.Epoch() {
+	if !isProvisional(last) || !s.Member() || last.Body.OfferEpoch() <= s.Epoch() {
 		return o
 	}
 	cutSeq := last.Body.Action.(*wire.Requests).CutSeq
@@ -70,14 +68,16 @@ func widest(body *wire.Batch) []wire.Txn {
 }
 
 // TryParts completes the result of the i'th batch, which has parts, and whose plain writes have been applied.
-func (o *Offering) TryParts(results []replica.Computed, i int) error {
+func (o *Offering) TryParts(results []replica.Computed, i int) (err error) {
 	r, batch := &results[i], o.batches[i]
 	requests := batch.Body.Action.(*wire.Requests)
-	trial, err := o.store.Try(r.Version, widest(&batch.Body))
-	if err != nil {
+	if r.Trial, err = o.store.Try(r.Version, widest(&batch.Body)); err != nil {
 		return err
 	}
-	r.Met, r.Effects = trial.Met, withVersions(&batch.Body, trial.Changes)
+	r.Met, r.Effects = r.Trial.Met, withVersions(&batch.Body, r.Trial.Changes)
+	if !requests.Provisional {
+		return r.Trial.Arrange(nil)
+	}
 	if !o.wanted || i < len(o.batches)-1 {
 		return nil
 	}
@@ -87,31 +87,33 @@ func (o *Offering) TryParts(results []replica.Computed, i int) error {
 			cut = append(cut, offers.Plain{Writes: b.Body.Writes(), Applied: results[b.Seq-o.batches[0].Seq].Applied})
 		}
 	}
-	if !requests.Provisional {
-		o.made = offers.Make(trial, r.Effects, cut)
-	} else if o.made, err = offers.MakeArranged(trial, r.Effects, cut); err != nil {
+	if err := r.Trial.Arrange(r.Effects); err != nil {
 		return err
 	}
-	if r.Offers, err = o.made.Attest(o.slice, batch.Body.Judged+1, o.leads); err != nil {
-		return err
+	if o.made, err = offers.Make(r.Trial, r.Effects, cut); err == nil {
+		r.Guess = &replica.Computed{Version: o.made.All}
 	}
-	r.Offers.Work = uint32(batch.Work() - len(requests.Writes))
-	return nil
+	return err
 }
 
-// ApplyCommit returns the version after the i'th batch, which is a commit batch.
-func (o *Offering) ApplyCommit(results []replica.Computed, i int, v *store.Version, commit *wire.Commit) (*store.Version, error) {
-	parts, provisional := o.parts, o.provisional
-	if i > 0 {
-		parts, provisional = results[i-1].Effects, isProvisional(o.batches[i-1])
+// Attest completes the last result, once its Guess has a commitment.
+func (o *Offering) Attest(r *replica.Computed) (err error) {
+	batch := o.batches[len(o.batches)-1]
+	if r.Offers, err = o.made.Attest(r.Guess.Commitment, o.slice, batch.Body.OfferEpoch(), o.leads); err == nil {
+		r.Offers.Work = uint32(batch.Work() - len(batch.Body.Writes()))
 	}
-	if len(parts) == 0 {
+	return err
+}
+
+// Take returns the version after a commit batch, given the result of the batch before it.
+func Take(before *replica.Computed, commit *wire.Commit) (*store.Version, error) {
+	if before.Trial == nil {
 		return nil, errNoParts
 	}
-	if provisional {
-		return o.store.TakeArranged(v, o.batches[i].Seq, parts, commit.Taken)
+	if err := before.Trial.Arrange(before.Effects); err != nil {
+		return nil, err
 	}
-	return o.store.Take(v, o.batches[i].Seq, parts, commit.Taken)
+	return before.Trial.Take(before.Effects, commit.Taken)
 }
 
 // withVersions returns a batch's parts as they are applied, given which operations change their keys.
@@ -122,7 +124,7 @@ func withVersions(body *wire.Batch, changes func(*wire.Op) bool) []wire.Txn {
 	}
 	parts := make([]wire.Txn, len(requests.Parts))
 	for i := range parts {
-		parts[i] = requests.Parts[i].WithVersions(requests.Kept, body.Judged+1, changes)
+		parts[i] = requests.Parts[i].WithVersions(requests.Kept, body.OfferEpoch(), changes)
 	}
 	return parts
 }

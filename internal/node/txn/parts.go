@@ -13,12 +13,12 @@ import (
 
 // Count brings the rounds and the window up to date with the parts of s.
 //
-// Parts cannot be closed early to make room, and a refund does not say that they are done with. Instead, as many
-// as one round has time for take no place in the window. That also leaves it to plain writes while parts wait for a
+// Parts cannot be closed early to make room, and a refund does not say that they are done with. Instead, as many as two
+// rounds have time for take no place in the window, since one gathers while the last waits for its seal. That also leaves it to plain writes while parts wait for a
 // dead partner. With more room, a node would run so far ahead of a slower one that their offers never met.
 func (f *Flow) Count(s *shards.Shard) {
 	own, was, all := loads{s.Backlog(), s.Unanswered(), s.FreeWork()}, &partsOf(s).counted, &f.all
-	if own == *was {
+	if own == *was && own.unanswered.Work == 0 { // Otherwise a batch may have shown that the node has time for more.
 		return
 	}
 	all.freeWork += own.freeWork - was.freeWork
@@ -27,14 +27,14 @@ func (f *Flow) Count(s *shards.Shard) {
 	assert.That(all.freeWork >= 0 && all.backlog.Work >= 0 && all.unanswered.Work >= 0, "the node's parts are the sum of its shards'")
 	f.rounds.HasParts(all.unanswered.Work > 0)
 	// However slow the node, one transaction must have room for all its parts at once.
-	free := min(all.unanswered.Work, max(f.budget.Allows(f.rounds.Capacity()), replica.MaxTxnWork))
+	free := min(all.unanswered.Work, max(2*f.budget.Allows(f.rounds.Capacity()), replica.MaxTxnWork))
 	f.allowance.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
 }
 
 // MayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
 // that is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (f *Flow) MayOffer(s *shards.Shard) bool {
-	if f.slow(s) && f.session.Settings().SealGap() < f.session.Interval() && (f.session.Interim() || !f.rounds.Noticed()) {
+	if f.skipsOffbeats(s) && (f.session.Interim() || !f.rounds.Noticed()) {
 		return false // It would be late, and still busy as the next whole beat began.
 	}
 	return s.Unanswered().Work > 0 && !f.reshapes(s)
@@ -42,8 +42,15 @@ func (f *Flow) MayOffer(s *shards.Shard) bool {
 
 // slow reports whether the offers of s need the whole time from one beat to the next.
 func (f *Flow) slow(s *shards.Shard) bool {
-	return partsOf(s).pace.Slow(f.session.Epoch()) || f.passage.Outlasts(f.session.Settings().SealGap())
+	return partsOf(s).pace.Slow(f.beat()) || f.passage.Outlasts(f.session.Settings().SealGap())
 }
+
+// skipsOffbeats reports whether s offers only just after a beat, in a batch that is dated for the next.
+func (f *Flow) skipsOffbeats(s *shards.Shard) bool {
+	return f.session.Settings().SealGap() < f.session.Interval() && f.slow(s)
+}
+
+func (f *Flow) beat() uint64 { return f.session.BeatOf(f.session.Epoch()) }
 
 // Logged tells how long an append to the node's log took.
 func (f *Flow) Logged(took time.Duration) { f.passage.Logged(took) }
@@ -69,11 +76,13 @@ func (f *Flow) Next(s *shards.Shard, writesDue bool) (work int, now bool) {
 		return 0, true
 	}
 	// Plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
-	if t := partsOf(s); !t.yielded && s.IntakeBytes() > 0 && !f.slow(s) {
+	// A slow shard cannot spare the time, but they must not share a date.
+	if t := partsOf(s); !t.yielded && s.IntakeBytes() > 0 && (!f.slow(s) || f.skipsOffbeats(s)) {
 		t.yielded = true
 		return 0, true
 	}
 	partsOf(s).due = false
+	s.SetSlow(f.skipsOffbeats(s))
 	return max(1, f.budget.Share(s.FreeWork(), f.all.freeWork)), true
 }
 
@@ -89,13 +98,15 @@ func (f *Flow) NewGeneration(s *shards.Shard) { partsOf(s).seq = 0 }
 
 // Sealed learns from a notice, of a seal that is so old, which batches with parts were in time.
 func (f *Flow) Sealed(age time.Duration) {
-	f.passage.Noticed(age)
+	if !f.session.Interim() {
+		f.passage.Noticed(age)
+	}
 	called := f.calls.Epoch == f.session.Epoch() // A node that has told of no part gets no calls.
 	timely := func(s *shards.Shard) bool {
 		return s.State().Cut.Seq >= partsOf(s).seq && (!called || !slices.Contains(f.calls.Unchecked, s.Shard()))
 	}
 	for _, s := range f.shards.Routes() {
-		if partsOf(s).seq != 0 {
+		if partsOf(s).seq != 0 && !s.Offering() {
 			f.budget.Note(partsOf(s).work, timely(s))
 		}
 	}
@@ -105,8 +116,11 @@ func (f *Flow) Sealed(age time.Duration) {
 	cut := f.budget.Sealed()
 	for _, s := range f.shards.Routes() {
 		t := partsOf(s)
+		if t.seq != 0 && s.Offering() {
+			continue // for the seal after this
+		}
 		if t.seq != 0 && !cut && !f.slow(s) {
-			t.pace.Sealed(f.session.Epoch(), timely(s))
+			t.pace.Sealed(f.beat(), timely(s))
 		}
 		// Parts of a round that were closed only now would hold up the shard for a whole epoch.
 		// A slow shard's go with the first batch after the notice, since each append before theirs takes long.

@@ -85,3 +85,26 @@ func TestT10TheHomeIsToldOfPartsAndOnlyItsWordCounts(t *testing.T) {
 		t.Error("it did not take its home's")
 	}
 }
+
+type roundsOf struct {
+	Rounds
+	capacity int
+}
+
+func (r *roundsOf) Capacity() int { return r.capacity }
+
+// A node that has been idle learns its speed only from the first round, and no part comes or goes until that is sealed.
+func TestTheWindowHasRoomForTwoRoundsAsSoonAsTheirSizeIsKnown(t *testing.T) {
+	const parts = 4 * replica.MaxTxnWork
+	r := newRig(t)
+	rounds := &roundsOf{r.flow.rounds, 1}
+	r.flow.rounds = rounds
+	for range parts - 1 {
+		r.shard.AdmitPart(&replica.Part{Txn: r.part})
+	}
+	r.flow.Count(r.shard)
+	rounds.capacity = parts * replica.WorkOf(r.part) / 2
+	if r.flow.Count(r.shard); r.flow.allowance.PartsBytes != int64(parts*r.part.Size()) {
+		t.Errorf("%d bytes are free, want all %d", r.flow.allowance.PartsBytes, parts*r.part.Size())
+	}
+}

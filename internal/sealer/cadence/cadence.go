@@ -58,10 +58,10 @@ func (c *Cadence) Start(at time.Duration) { c.beatAt, c.offbeatAhead = at, false
 // TookOver is told that this sealer has begun to lead.
 func (c *Cadence) TookOver(now time.Duration) { c.notBefore = now + takeoverGrace }
 
-// Outlook changes nothing. It is told whether the offers of a slow shard need the whole time between these two beats.
-func (c *Cadence) Outlook(whole bool, now time.Duration) Outlook {
+// Outlook changes nothing.
+func (c *Cadence) Outlook(now time.Duration) Outlook {
 	o, next := Outlook{BeatAt: c.beatAt, NextAt: c.beatAt}, Beat
-	if at := c.beatAt - c.gap; c.offbeatAhead && !whole && !c.tooLate(at, now) {
+	if at := c.beatAt - c.gap; c.offbeatAhead && !c.tooLate(at, now) {
 		o.NextAt, next = at, Offbeat
 	}
 	if now >= max(o.NextAt, c.notBefore) {

@@ -19,17 +19,16 @@ func started(interval time.Duration) *cadence.Cadence {
 func TestSealsAreDueOnlyOnBeatsAndOffbeats(t *testing.T) {
 	for name, test := range map[string]struct {
 		interval        time.Duration
-		waiting, whole  bool
+		waiting         bool
 		offbeatsOffered int
 	}{
-		"cuts wait":     {interval, true, false, 10},
-		"none waits":    {interval, false, false, 10},
-		"whole beats":   {interval, true, true, 0},
-		"a short epoch": {10 * tick, true, false, 0},
+		"cuts wait":     {interval, true, 10},
+		"none waits":    {interval, false, 10},
+		"a short epoch": {10 * tick, true, 0},
 	} {
 		c, due := started(test.interval), map[cadence.Kind]int{}
 		for now := test.interval; now < 11*test.interval; now += tick {
-			kind := c.Outlook(test.whole, now).Due
+			kind := c.Outlook(now).Due
 			if kind == cadence.None {
 				continue
 			}
@@ -53,10 +52,10 @@ func TestOnlyAVeryLateSealMovesTheRhythm(t *testing.T) {
 		interval / 2: {0, 2*interval + interval/2},
 	} {
 		c, now := started(interval), interval+late
-		backdate := c.Outlook(false, now).Backdate
+		backdate := c.Outlook(now).Backdate
 		c.Tried(cadence.Beat, true, now)
 		c.Sealed(false, true, now+tick)
-		if next := c.Outlook(false, now).BeatAt; backdate != want.backdate || next != want.next {
+		if next := c.Outlook(now).BeatAt; backdate != want.backdate || next != want.next {
 			t.Errorf("a seal %v late is dated back by %v, and the next is due at %v, want %v", late, backdate, next, want)
 		}
 	}
@@ -65,18 +64,18 @@ func TestOnlyAVeryLateSealMovesTheRhythm(t *testing.T) {
 func TestANewLeaderKeepsTheRhythmButFirstHearsTheHomes(t *testing.T) {
 	c := started(interval)
 	c.Sealed(false, false, interval)
-	if got := c.Outlook(false, interval+interval/2); got.Due != cadence.Offbeat || got.BeatAt != 2*interval {
+	if got := c.Outlook(interval + interval/2); got.Due != cadence.Offbeat || got.BeatAt != 2*interval {
 		t.Errorf("half way between two beats, the outlook is %+v", got)
 	}
-	if got := c.Outlook(false, 2*interval-5*tick); got.Due != cadence.None {
+	if got := c.Outlook(2*interval - 5*tick); got.Due != cadence.None {
 		t.Errorf("just before the beat, the outlook is %+v", got)
 	}
 	c.Sealed(true, false, interval+interval/2)
-	if got := c.Outlook(false, interval+interval/2); got.Due != cadence.None {
+	if got := c.Outlook(interval + interval/2); got.Due != cadence.None {
 		t.Errorf("after another leader's offbeat, the outlook is %+v", got)
 	}
 	c.TookOver(2 * interval)
-	if at, after := c.Outlook(false, 2*interval).Due, c.Outlook(false, 2*interval+5*tick).Due; at != cadence.None || after != cadence.Beat {
+	if at, after := c.Outlook(2*interval).Due, c.Outlook(2*interval+5*tick).Due; at != cadence.None || after != cadence.Beat {
 		t.Errorf("kind %d is due at a takeover, and %d soon after, want none and a beat", at, after)
 	}
 }

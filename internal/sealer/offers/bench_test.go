@@ -11,7 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
-// BenchmarkChoice is what the leader's loop does just before a seal, at 20,000 two-shard transactions a second.
+// BenchmarkChoice is what the leader's loop does just before a seal, with 40,000 two-shard transactions, and as many dropped offers as it has time for.
 func BenchmarkChoice(b *testing.B) {
 	const shards, each, levels = 8192, 10, 3
 	_, _, g, _ := bn254.Generators()
@@ -26,9 +26,15 @@ func BenchmarkChoice(b *testing.B) {
 	offerings := make([]offering, shards)
 	for i := range offerings {
 		offerings[i].cut = &ledger.Cut{Shard: uint32(i), Sums: ledger.Sums{Data: next(1)[0], Top: next(levels)}}
+		offerings[i].all = &wire.Commitment{Data: next(1)[0], Terms: next(1 + levels)}
 		for part := range each {
 			o := wire.Offer{Part: uint16(part), Here: 1, Total: 2}
-			o.Delta = wire.Commitment{Data: next(1)[0], Terms: next(1 + levels)}
+			if part == 0 {
+				o.Total++
+			}
+			o.Moves = []wire.Move{{Unit: uint32(part)}}
+			o.Moves[0].By.SetBytes(next(1)[0].Marshal())
+			offerings[i].units = append(offerings[i].units, wire.Commitment{Data: next(1)[0], Terms: next(1 + levels)})
 			binary.BigEndian.PutUint32(o.Fingerprint[:], uint32(i%(shards/2)*each+part))
 			offerings[i].offers = append(offerings[i].offers, o)
 		}

@@ -1,8 +1,8 @@
 // Package offers is the leading sealer's part in transactions (T5). It keeps what the shards
-// offer for the coming epoch, has their deltas checked, and chooses the transactions that are taken.
+// offer for the coming epoch, has their terms checked, and chooses the transactions that are taken.
 //
 // A transaction is taken at all its shards or at none. If shard A offers X and then Y on one page,
-// and shard B offers only Y, then X is incomplete, and Y is dropped too, since its delta needs X's.
+// and shard B offers only Y, then X is incomplete, and Y is dropped too, since its move needs X's.
 // Y is then favoured, so that A offers it ahead of X in the next epoch.
 //
 // Nothing here outlives a change of leader, and only hints are lost by that.
@@ -143,24 +143,20 @@ func (b *Book) Unchecked(s *ledger.State, mostOffers int, now time.Duration) (li
 	return lists, offers
 }
 
-// Misfits returns the lists that are not the attested ones, or have a delta that fails condition 8.
+// Misfits returns the lists that are not the attested ones, or have a commitment or a unit that fails condition 8.
 // It may run in a job.
 func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (failed []*List) {
 	var attested []*List
 	var shards []uint32
 	var deltas [][]commitment.Report
 	for _, l := range lists {
-		offers := l.Offers.List
-		if !wellFormed(offers) || l.Offers.Sum() != l.Offers.Hash {
+		if !wellFormed(l.Offers) || l.Offers.Sum() != l.Offers.Hash {
 			failed = append(failed, l)
 			continue
 		}
-		reports := make([]commitment.Report, len(offers))
-		for i := range offers {
-			reports[i] = commitment.Report(offers[i].Delta)
-		}
-		if arranging := l.Offers.Arranging; arranging != nil {
-			reports = append(reports, commitment.Report(*arranging))
+		reports := append(make([]commitment.Report, 0, 1+len(l.Offers.Units)), commitment.Report(l.Offers.All))
+		for _, unit := range l.Offers.Units {
+			reports = append(reports, commitment.Report(unit))
 		}
 		attested, shards, deltas = append(attested, l), append(shards, l.Shard), append(deltas, reports)
 	}
@@ -170,13 +166,14 @@ func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (
 	return failed
 }
 
-// wellFormed reports whether offers ascend, and name only earlier ones.
-func wellFormed(offers []wire.Offer) bool {
+// wellFormed reports whether offers ascend, and name only earlier ones and their own units.
+func wellFormed(all *wire.Offers) bool {
+	offers, beyond := all.List, func(m wire.Move) bool { return int64(m.Unit) >= int64(len(all.Units)) }
 	var offered [wire.MaxParts]bool
 	unknown := func(part uint16) bool { return part >= wire.MaxParts || !offered[part] }
 	for i := range offers {
 		o := &offers[i]
-		if o.Part >= wire.MaxParts || i > 0 && o.Part <= offers[i-1].Part || o.Here == 0 ||
+		if o.Part >= wire.MaxParts || i > 0 && o.Part <= offers[i-1].Part || o.Here == 0 || slices.ContainsFunc(o.Moves, beyond) ||
 			slices.ContainsFunc(o.Needs, unknown) || slices.ContainsFunc(o.Checkers, unknown) {
 			return false
 		}

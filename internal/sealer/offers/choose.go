@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -26,7 +25,8 @@ type txn struct {
 type offering struct {
 	cut       *ledger.Cut
 	offers    []wire.Offer
-	arranging *wire.Commitment
+	all       *wire.Commitment
+	units     []wire.Commitment
 	contested wire.Bitmap
 	txns      []*txn // of each offer
 }
@@ -35,7 +35,7 @@ type offering struct {
 // and have all its cuts and changes. granting reports whether a shard's next generation is on its way.
 func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) {
 	defer clear(b.appealed)
-	b.last, b.told = record{epoch: seal.Epoch}, nil
+	b.last, b.told, b.tooManyDropped = record{epoch: seal.Epoch}, nil, false
 	if len(b.shards) == 0 && len(b.favoured) == 0 {
 		return
 	}
@@ -67,10 +67,16 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		// One cut that has ceased to fit would cost the epoch all its transactions (T6).
 		doubtful := granting(s.Shard(cut.Shard)) || b.rebooting[cut.Primary] || b.rebooting[cut.Backup]
 		if !doubtful && !handedBack[cut.Shard] {
-			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, arranging: l.Offers.Arranging, contested: l.Offers.Contested})
+			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, all: &l.Offers.All, units: l.Offers.Units, contested: l.Offers.Contested})
 		}
 	}
-	if b.last.txns = choose(offerings); b.favouredIn+1 == seal.Epoch {
+	b.last.txns = choose(offerings)
+	if b.tooManyDropped = subtractions(offerings) > maxSubtractions(); b.tooManyDropped {
+		for _, t := range b.last.txns {
+			t.dropped = true
+		}
+	}
+	if b.favouredIn+1 == seal.Epoch {
 		b.last.favoured = b.favoured
 	}
 	b.hint(seal, offerings, b.last.txns, b.last.favoured)
@@ -128,50 +134,5 @@ func (t *txn) drop() {
 		if falling = falling[:len(falling)-1]; !t.dropped {
 			t.dropped, falling = true, append(falling, t.neededBy...)
 		}
-	}
-}
-
-// take gives each cut that has offers left the outcome with all of those.
-func take(offerings []offering) {
-	var outcomes []*ledger.Outcome
-	var sums []curve.SmallSum // for each outcome, its data and then its P's
-	ones := slices.Repeat([]int64{1}, 2+wire.MaxParts)
-	for _, f := range offerings {
-		outcome, points := new(ledger.Outcome), [][]curve.Point{{f.cut.Data}}
-		for _, p := range f.cut.Top {
-			points = append(points, []curve.Point{p})
-		}
-		add := func(delta *wire.Commitment) {
-			points[0] = append(points[0], delta.Data)
-			for level := 1; level < len(points); level++ { // The first term is the tag, which has done its job.
-				points[level] = append(points[level], delta.Terms[level])
-			}
-		}
-		var taken []wire.Fingerprint
-		for i, o := range f.offers {
-			if f.txns[i].dropped {
-				continue
-			}
-			outcome.Taken.Add(int(o.Part))
-			taken = append(taken, o.Fingerprint)
-			if add(&o.Delta); f.arranging != nil && o.Writes() {
-				add(f.arranging)
-				f.arranging = nil
-			}
-		}
-		if len(taken) == 0 {
-			continue
-		}
-		outcome.IDs, outcome.Top = wire.CommittedIDs(f.cut.IDs, taken), make([]curve.Point, len(f.cut.Top))
-		f.cut.Second, outcomes = outcome, append(outcomes, outcome)
-		for _, terms := range points {
-			sums = append(sums, curve.SmallSum{Points: terms, Weights: ones[:len(terms)]})
-		}
-	}
-	results := make([]curve.Point, len(sums))
-	curve.SmallSums(results, sums)
-	for _, outcome := range outcomes {
-		outcome.Data = results[0]
-		results = results[1+copy(outcome.Top, results[1:]):]
 	}
 }

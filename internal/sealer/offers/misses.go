@@ -25,7 +25,8 @@ type record struct {
 	// rounds is how many nodes had parts to offer, and late has those whose rounds were late.
 	rounds int
 	late   []wire.Peer
-	satOut []wire.Peer // those that are too slow for half a beat, and are given the next one whole
+	// satOut has those that are too slow to offer for this offbeat, and hadTwo those that had the offbeat before this beat too.
+	satOut, hadTwo []wire.Peer
 	receipts
 }
 
@@ -70,9 +71,16 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 	}
 	c := charge{shard.Primary, m.Part}
 	if l := b.lapses[c]; len(l) == 0 || l[len(l)-1].epoch != m.Epoch {
+		if slices.Contains(b.last.hadTwo, shard.Primary) && (len(l) == 0 || l[len(l)-1].epoch < m.Epoch-1) {
+			l = append(l, lapse{m.Epoch, from}) // To be slow buys a censor no time.
+		}
 		b.lapses[c] = append(l, lapse{m.Epoch, from})
-	} else if l[len(l)-1].reporter != from {
-		l[len(l)-1].reporter = 0
+	} else {
+		for i := range l {
+			if l[i].epoch == m.Epoch && l[i].reporter != from {
+				l[i].reporter = 0
+			}
+		}
 	}
 	alone, doubtful := map[wire.Peer]int{}, 0
 	for _, l := range b.lapses[c] {

@@ -54,9 +54,9 @@ func (d *desk) times(shard uint32, n int64) wire.Commitment {
 
 // parse reads a shard's parts. "a1/2" offers one of the two operations of transaction a, "b1/2<a" also needs
 // a, "b1/2?a" writes what a checks, and "c!" has failed its condition.
-// Part i adds i to slot 0, so the first has the delta of a check.
+// Part i adds i to slot 0, so the first is as a check.
 func (d *desk) parse(shard uint32, text string) *wire.Offers {
-	o, names := &wire.Offers{Epoch: d.state.Epoch + 1}, ""
+	o, names, all := &wire.Offers{Epoch: d.state.Epoch + 1, Units: []wire.Commitment{d.times(shard, 1)}}, "", int64(100)
 	for i, word := range strings.Fields(text) {
 		if names += word[:1]; word[1] == '!' {
 			o.Failed = append(o.Failed, wire.Fingerprint{word[0]})
@@ -64,7 +64,9 @@ func (d *desk) parse(shard uint32, text string) *wire.Offers {
 		}
 		offer := wire.Offer{
 			Part: uint16(i), Fingerprint: wire.Fingerprint{word[0]}, Here: word[1] - '0', Total: word[3] - '0',
-			Delta: d.times(shard, int64(i)),
+		}
+		if all += int64(i); i > 0 {
+			offer.Moves = []wire.Move{{By: *new(commitment.Scalar).SetInt64(int64(i))}}
 		}
 		list := &offer.Needs
 		if strings.Contains(word, "?") {
@@ -75,7 +77,8 @@ func (d *desk) parse(shard uint32, text string) *wire.Offers {
 		}
 		o.List = append(o.List, offer)
 	}
-	o.Hash = wire.HashOffers(o.List)
+	o.All = d.times(shard, all)
+	o.Hash = o.Sum()
 	return o
 }
 
@@ -182,27 +185,31 @@ func TestOffersThatMustNotCount(t *testing.T) {
 		r.primary[1].Offers.Hash, r.backup[1].Offers.Hash = hash, hash
 	}
 	for name, spoil := range map[string]func(*round){
-		"no cut":            func(r *round) { r.seal.Cuts = r.seal.Cuts[:1] },
-		"a later batch":     func(r *round) { r.seal.Cuts[1].Head.Seq++ },
-		"another base":      func(r *round) { r.seal.Cuts[1].BaseSeq++ },
-		"a split":           func(r *round) { r.seal.Cuts[1].Split = new(ledger.Split) },
-		"a past epoch":      func(r *round) { r.primary[1].Offers.Epoch--; r.backup[1].Offers.Epoch-- },
-		"a later epoch":     func(r *round) { r.primary[1].Offers.Epoch++; r.backup[1].Offers.Epoch++ },
-		"no backup":         func(r *round) { r.backup[1].Offers = nil },
-		"a backup's epoch":  func(r *round) { r.backup[1].Offers.Epoch++ },
-		"a backup's head":   func(r *round) { r.backup[1].Head.Hash[0]++ },
-		"a backup's hash":   func(r *round) { r.backup[1].Offers.Hash[0]++ },
-		"an unattested one": func(r *round) { r.primary[1].Offers.List[1].Fingerprint[1]++ },
-		"false terms":       func(r *round) { slices.Reverse(r.primary[1].Offers.List[1].Delta.Terms) },
-		"no terms":          func(r *round) { r.primary[1].Offers.List[1].Delta.Terms = nil },
-		"a later need":      func(r *round) { r.primary[1].Offers.List[0].Needs = []uint16{1}; rehash(r) },
-		"a later checker":   func(r *round) { r.primary[1].Offers.List[0].Checkers = []uint16{2000}; rehash(r) },
-		"a part too high":   func(r *round) { r.primary[1].Offers.List[1].Part = wire.MaxParts; rehash(r) },
-		"unchecked":         func(r *round) { r.mostOffers = 2 },
-		"a grant":           func(r *round) { r.granting = true },
-		"a hand-back":       func(r *round) { r.seal.Changes = []ledger.Change{{Kind: ledger.HandBack, Shard: 1}} },
-		"unattested pages":  func(r *round) { r.primary[1].Offers.Arranging = &r.primary[1].Offers.List[1].Delta },
-		"pages, no terms":   func(r *round) { r.primary[1].Offers.Arranging = new(wire.Commitment); rehash(r) },
+		"no cut":             func(r *round) { r.seal.Cuts = r.seal.Cuts[:1] },
+		"a later batch":      func(r *round) { r.seal.Cuts[1].Head.Seq++ },
+		"another base":       func(r *round) { r.seal.Cuts[1].BaseSeq++ },
+		"a split":            func(r *round) { r.seal.Cuts[1].Split = new(ledger.Split) },
+		"a past epoch":       func(r *round) { r.primary[1].Offers.Epoch--; r.backup[1].Offers.Epoch-- },
+		"a later epoch":      func(r *round) { r.primary[1].Offers.Epoch++; r.backup[1].Offers.Epoch++ },
+		"no backup":          func(r *round) { r.backup[1].Offers = nil },
+		"a backup's epoch":   func(r *round) { r.backup[1].Offers.Epoch++ },
+		"a backup's head":    func(r *round) { r.backup[1].Head.Hash[0]++ },
+		"a backup's hash":    func(r *round) { r.backup[1].Offers.Hash[0]++ },
+		"an unattested one":  func(r *round) { r.primary[1].Offers.List[1].Fingerprint[1]++ },
+		"false terms":        func(r *round) { slices.Reverse(r.primary[1].Offers.All.Terms) },
+		"a unit's terms":     func(r *round) { slices.Reverse(r.primary[1].Offers.Units[0].Terms) },
+		"no terms":           func(r *round) { r.primary[1].Offers.All.Terms = nil },
+		"a later need":       func(r *round) { r.primary[1].Offers.List[0].Needs = []uint16{1}; rehash(r) },
+		"a later checker":    func(r *round) { r.primary[1].Offers.List[0].Checkers = []uint16{2000}; rehash(r) },
+		"a part too high":    func(r *round) { r.primary[1].Offers.List[1].Part = wire.MaxParts; rehash(r) },
+		"unchecked":          func(r *round) { r.mostOffers = 2 },
+		"a grant":            func(r *round) { r.granting = true },
+		"a hand-back":        func(r *round) { r.seal.Changes = []ledger.Change{{Kind: ledger.HandBack, Shard: 1}} },
+		"an unattested sum":  func(r *round) { r.primary[1].Offers.All = r.primary[1].Offers.Units[0] },
+		"an unattested unit": func(r *round) { r.primary[1].Offers.Units[0] = r.primary[1].Offers.All },
+		"an unattested move": func(r *round) { r.primary[1].Offers.List[1].Moves[0].By.SetInt64(7) },
+		"a unit, no terms":   func(r *round) { r.primary[1].Offers.Units[0].Terms = nil },
+		"a move, no unit":    func(r *round) { r.primary[1].Offers.Units = nil; rehash(r) },
 		"a new boot": func(r *round) {
 			r.seal.Cuts[1].Backup.Node = 3
 			r.book.HearHello(&ledger.Node{PeerInfo: wire.PeerInfo{ID: 3}, Boot: 1}, &wire.Hello{Boot: 2, Replaces: 1})

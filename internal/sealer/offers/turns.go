@@ -25,8 +25,9 @@ const fillPercent, mostGrowth = 85, 3
 type turns struct {
 	backlogs   map[wire.Peer]*backlog
 	incomplete map[wire.Fingerprint]bool // as the last round ended
-	whole      bool                      // the next offbeat is to be left out
-	interim    bool                      // the last seal was one
+	// tooManyDropped says that the last seal had no time to subtract its dropped offers.
+	tooManyDropped bool
+	interim        bool // the last seal was one
 }
 
 type backlog struct {
@@ -71,7 +72,10 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 		shard := s.Shard(p.Shard)
 		return shard == nil || shard.Primary != from || b.last.took(p.Fingerprint) // The node may have yet to apply that seal.
 	})
-	b.backlogs[from], b.whole = own, b.whole || m.Slow
+	if before := b.backlogs[from]; before != nil && before.Slow && m.Slow && b.interim {
+		own.heardAt = before.heardAt // Its round began before the offbeat.
+	}
+	b.backlogs[from] = own
 }
 
 func (r *record) took(f wire.Fingerprint) bool {
@@ -79,26 +83,36 @@ func (r *record) took(f wire.Fingerprint) bool {
 	return t != nil && !t.dropped
 }
 
-// Whole reports whether a shard needs the whole time between two beats for its offers.
-func (b *Book) Whole() bool { return b.whole }
+// AwaitsOffbeat reports whether a shard may have dated its offers for the seal after the next.
+func (b *Book) AwaitsOffbeat() bool {
+	for _, own := range b.backlogs {
+		if own.Slow {
+			return true
+		}
+	}
+	return false
+}
 
 // Calls follows Choose for a seal that was due at dueAt, and returns the nodes' turns.
 func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
-	half := seal.Interim || b.interim
+	afterOffbeat := b.interim
 	b.interim = seal.Interim
 	for node, own := range b.backlogs {
 		own.offered, own.timely = 0, 0
+		satOut := own.Slow && seal.Interim
 		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
-			if p.InRound {
+			if p.InRound && !satOut {
 				own.offered += int(p.Work)
 			}
-			if p.InRound && b.last.timely[p.Shard] {
+			if p.InRound && !satOut && b.last.timely[p.Shard] {
 				own.timely += int(p.Work)
 			}
 			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
-		if own.Slow && half {
+		if satOut {
 			b.last.satOut = append(b.last.satOut, node)
+		} else if own.Slow && afterOffbeat {
+			b.last.hadTwo = append(b.last.hadTwo, node)
 		}
 		if own.offered > 0 && own.seals == 0 {
 			if b.last.rounds++; own.WasLate && wire.LateRound(own.offered, own.timely) {
@@ -132,7 +146,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 	return calls
 }
 
-// planRound decides whether the next round lasts until the beat, and whether it has room for new parts.
+// planRound decides whether the next round has room for new parts.
 func (b *Book) planRound(calls []*Call) {
 	full := 0
 	for _, c := range calls {
@@ -141,9 +155,8 @@ func (b *Book) planRound(calls []*Call) {
 		}
 	}
 	for _, c := range calls {
-		c.Crowded = full > 1 && full*crowdedPart > len(calls) // One alone may lie.
+		c.Crowded = b.tooManyDropped || full > 1 && full*crowdedPart > len(calls) // One alone may lie.
 	}
-	b.whole = slices.ContainsFunc(calls, func(c *Call) bool { return c.of.Slow })
 }
 
 func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call, waiters []*waiter) {

@@ -32,7 +32,7 @@ type Log interface {
 
 // A Cadence is a schedule of seals, as *cadence.Cadence documents it. No other code of a sealer knows the schedule.
 type Cadence interface {
-	Outlook(whole bool, now time.Duration) cadence.Outlook
+	Outlook(now time.Duration) cadence.Outlook
 	TookOver(now time.Duration)
 	Tried(kind cadence.Kind, proposed bool, now time.Duration)
 	Sealed(interim, own bool, now time.Duration)

@@ -33,7 +33,7 @@ func (s *scene) Propose(data []byte) bool {
 	return codec.Decode(data, s.entries[len(s.entries)-1]) == nil
 }
 
-func (s *scene) Outlook(bool, time.Duration) cadence.Outlook {
+func (s *scene) Outlook(time.Duration) cadence.Outlook {
 	return cadence.Outlook{Due: s.due, BeatAt: time.Hour, NextAt: time.Hour}
 }
 func (s *scene) TookOver(time.Duration)                     {}

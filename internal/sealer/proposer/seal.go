@@ -53,9 +53,7 @@ func (p *Proposer) pace() {
 	}
 }
 
-func (p *Proposer) outlook() cadence.Outlook {
-	return p.config.Cadence.Outlook(p.offers.Whole(), p.env.Now())
-}
+func (p *Proposer) outlook() cadence.Outlook { return p.config.Cadence.Outlook(p.env.Now()) }
 
 // check gives a verdict to each shard's best candidate, next to offers, and calls then.
 func (p *Proposer) check(then func()) {
@@ -120,7 +118,7 @@ func (p *Proposer) seal(kind cadence.Kind) bool {
 	o, seal := p.outlook(), &ledger.Seal{Cuts: p.cuts(), Interim: true}
 	if kind == cadence.Beat {
 		seal = p.plan(seal.Cuts)
-	} else if o.Due != kind || len(seal.Cuts) == 0 && !p.pool.awaitsDate(&p.ledger.State) {
+	} else if o.Due != kind || len(seal.Cuts) == 0 && !p.pool.awaitsDate(&p.ledger.State) && !p.offers.AwaitsOffbeat() {
 		return false
 	}
 	if !p.propose(seal, o) {

@@ -124,6 +124,60 @@ func starvedBySlowDisks(t *testing.T, l layout, sealers, nodes time.Duration) er
 	return nil
 }
 
+// A node that is too slow to offer for an offbeat costs the other shards none.
+func TestT10SlowOffersLeaveOthersTheOffbeats(t *testing.T) {
+	const load, judgedIntervals = 200, 8
+	s := newSharedStormOf(t, usualEpochs(apart))
+	for _, p := range s.sealers {
+		p.Disk.SyncTime = s.interval * 35 / 100
+	}
+	s.justAfterASeal()
+	s.run(10, load)
+	slow := false
+	s.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok && r.Backlog != nil {
+			slow = slow || r.Backlog.Slow
+		}
+	}
+	epoch, taken := s.epoch(), len(s.taken)
+	s.run(judgedIntervals, load)
+	if seals := s.epoch() - epoch; !slow || seals < 2*judgedIntervals-1 || len(s.taken) == taken {
+		t.Errorf("%d beats had %d seals, which took %d transactions (a node was slow: %t)", judgedIntervals, seals, len(s.taken)-taken, slow)
+	}
+}
+
+// The model checks the versions of such offers too, and that the cuts which are sealed between them are whole.
+func TestT10FaultsWhileOffersSkipTheOffbeats(t *testing.T) {
+	for name, trigger := range triggers {
+		t.Run(name, func(t *testing.T) {
+			r := &trial{storm: &storm{cluster: withHistory(scenario(t, usualEpochs(apart)))}, mix: mix{plain: 3, txns: 3, hot: 2}}
+			for _, p := range r.sealers {
+				p.Disk.SyncTime = r.interval * 35 / 100
+			}
+			dated := 0
+			r.onSend = func(_, _ wire.Peer, m wire.Message) {
+				if report, ok := m.(*wire.Report); ok && slices.ContainsFunc(report.Attestations, func(a wire.Attestation) bool {
+					return a.Offers != nil && a.Date > r.epoch()+1
+				}) {
+					dated++
+				}
+			}
+			r.run(16, 1)
+			trigger(r)
+			r.run(24, 1)
+			r.sentTxns, r.sentWrites = nil, nil
+			r.run(1, 1)
+			r.run(10, 0)
+			if slices.ContainsFunc(r.sentTxns, func(x *txn) bool { return x.epoch == 0 }) || slices.ContainsFunc(r.sentWrites, func(w *write) bool { return !w.decided() }) {
+				t.Errorf("transactions or writes are no longer taken\n%s", r.describe())
+			}
+			if dated == 0 {
+				t.Error("no shard was slow")
+			}
+		})
+	}
+}
+
 // One slow fsync is too little to cost the next beat its offbeat.
 func TestT10ALateNoticeOfTheOffbeatLosesNoRound(t *testing.T) {
 	c := scenario(t, usualEpochs(apart))

@@ -19,16 +19,14 @@ var offerLies = map[string]func(*wire.Offer){
 	"that it has all the keys":    func(o *wire.Offer) { o.Here = o.Total },
 	"that an offer needs nothing": func(o *wire.Offer) { o.Needs = nil },
 	"about a part's place":        func(o *wire.Offer) { o.Part++ },
-	"that a part changes nothing": func(o *wire.Offer) {
-		o.Delta = wire.Commitment{Terms: make([]commitment.Point, len(o.Delta.Terms))}
+	"that a part changes nothing": func(o *wire.Offer) { o.Moves = nil },
+	"about how far it moves a slot": func(o *wire.Offer) {
+		o.Moves = append(slices.Clone(o.Moves), wire.Move{By: *new(commitment.Scalar).SetOne()})
 	},
-	"about its terms": func(o *wire.Offer) {
-		o.Delta.Terms = slices.Clone(o.Delta.Terms)
-		slices.Reverse(o.Delta.Terms)
-	},
+	"about its terms": nil,
 }
 
-// misreport has a node change its offers, and with rehash their hash too.
+// misreport has a node change its offers, or without a lie the terms of their units, and with rehash their hash too.
 func (c *cluster) misreport(liar wire.Peer, lie func(*wire.Offer), rehash bool) {
 	c.onSend = func(from, _ wire.Peer, m wire.Message) {
 		r, ok := m.(*wire.Report)
@@ -41,8 +39,15 @@ func (c *cluster) misreport(liar wire.Peer, lie func(*wire.Offer), rehash bool) 
 			}
 			offers := *a.Offers
 			offers.List = slices.Clone(offers.List)
-			for k := range offers.List {
+			for k := 0; lie != nil && k < len(offers.List); k++ {
 				lie(&offers.List[k])
+			}
+			if lie == nil {
+				offers.Units = slices.Clone(offers.Units)
+				for k := range offers.Units {
+					offers.Units[k].Terms = slices.Clone(offers.Units[k].Terms)
+					slices.Reverse(offers.Units[k].Terms)
+				}
 			}
 			if rehash {
 				offers.Hash = offers.Sum()

@@ -296,7 +296,7 @@ func (c *cluster) tryParts(e *sealing, b *batch) {
 
 // takeParts notes the parts that a commit batch takes of the batch before it.
 func (c *cluster) takeParts(e *sealing, offering, commit *batch) {
-	if offering.Judged+1 != e.header.Epoch {
+	if offering.OfferEpoch() != e.header.Epoch {
 		c.Failf("T4: epoch %d takes offers of shard %d that were judged in %d", e.header.Epoch, commit.Shard, offering.Judged)
 	}
 	for i, part := range offering.Parts() {

@@ -37,7 +37,7 @@ type Aids struct {
 }
 
 // ApplyWith is Apply with aids, and for a batch of format 4 with its parts. It splits and merges the
-// pages that those would write, which later formats leave to TakeArranged.
+// pages that those would write, which later formats leave to [Trial.Arrange].
 func (s *Memory) ApplyWith(aids *Aids, v *Version, seq uint64, writes []wire.Write, parts []wire.Txn) (*Version, []bool, error) {
 	how, all := manner{visitsFrom: len(writes), aids: aids, makesMultiproof: aids.WantsMultiproof}, withVisits(writes, parts)
 	if !how.makesMultiproof {
@@ -60,10 +60,12 @@ type manner struct {
 	visitsFrom int
 	// keepsFences says that no page is split or merged, so that a write moves its own page's slot and no other.
 	keepsFences bool
+	// guesses says that the version may have other writes of the same batch already, and that the batch may come to nothing.
+	guesses bool
 }
 
 func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) (*Version, []bool, error) {
-	if seq <= v.Seq() || seq > rows.MaxSeq {
+	if seq < v.Seq() || seq == v.Seq() && !how.guesses || seq > rows.MaxSeq {
 		return nil, nil, v.Errorf("batch %d does not follow it", seq)
 	}
 	v.Dir().Touch(len(writes))
@@ -77,7 +79,7 @@ func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) 
 	if b.manner, b.writes = how, writes; how.makesMultiproof {
 		b.prover.pagesLeft = pagesBetween(v, writes, order)
 	}
-	if len(writes) > 1 && writes[1].Condition == wire.IfChanged { // A rollback will want the records that it replaces.
+	if how.guesses || len(writes) > 1 && writes[1].Condition == wire.IfChanged { // The records that it replaces may be wanted back.
 		b.horizon = min(b.horizon, seq-min(seq, recentBatches))
 	}
 	b.applied, b.changes = make([]bool, how.visitsFrom), make([]rows.Change, 0, how.visitsFrom)
@@ -423,11 +425,14 @@ func (b *application) edit(d *draft, order []int32) bool {
 func (b *application) retire(d *draft, e entries) {
 	b.Add(-1, -e.RecordBytes())
 	b.replacedBytes += e.RecordBytes()
-	b.garbageBytes += int64(e.Size() + e.Row().ValueBytes())
+	b.garbageBytes += garbageOf(e)
 	if d.leftBy = b.seq; d.present && b.seq > b.horizon {
 		d.past, d.pastEnd = d.past.push(e, b.seq, b.horizon), b.seq
 	}
 }
+
+// garbageOf returns what the first of e leaves on the disk when it is replaced.
+func garbageOf(e entries) int64 { return int64(e.Size() + e.Row().ValueBytes()) }
 
 // recordAt moves a cursor on to a key, and returns the key's state.
 func recordAt(c *rows.Cursor, key []byte) rows.Change {

@@ -1,0 +1,57 @@
+# One commitment for all of a shard's offers
+
+Transactions of four keys in four shards ran at an eighth of the rate of plain writes. [Each offer had a delta of its own](transactions.md): its replica copied its pages, hashed them alone and multiplied points for it.
+The leader checked each delta, and the commit batch then did all the work again. Yet nearly every offer is taken.
+
+## The options
+
+An offer's delta is a known point times the difference of two digests of a page. So it is enough to send that difference.
+
+| Design | Result |
+|---|---|
+| Decide first, and then compute | Not built. A shard can be late after any decision, and its partners must then compute again. In a model with 0.1% of nodes late, 98% of epochs needed up to three rounds. |
+| One delta that cannot be taken apart | Not built. One missing part would drop the shard's other offers, and so their partners. |
+| One commitment, from which the leader subtracts with its own opening key | A prototype reached 0.26 of plain. But with five sealers each has only three fifths of that key. |
+| **The same, with the key's points sent by the primary** | Built. The leader checks the points as it checks a commitment, which is 5% of all CPU. Offers on one page share a point. |
+
+A replica applies all its offers with the ordinary store. If all are taken, the commit batch is that result. Otherwise it leaves out the dropped changes and hashes nothing.
+
+**Subtracting takes the leader's time,** 155 ms for 8,192 moves with vector instructions and 1.7 s without. So it is bounded, and a seal that needs more takes no transaction. The next round has only called ones, which are whole.
+The first bound was 8,192. That made a collapse of the first late round at 20,000 keys a second, so it is now 4,096 for each lane of the processor.
+
+## The window
+
+With the commitment alone, 10,000 keys a second had 11% of their acknowledgements late, though the cores had time. Parts took no place in the node's window for as much as one round had time for.
+But one round's parts gather while the last round's wait for their seal, so the window slowed the publishers at half of what the node could do. Two rounds' parts are now free.
+The allowance also went stale when the parts stayed the same and the node's capacity grew. One run at 16,000 collapsed before that was mended.
+
+## Measured
+
+Three nodes and three sealers shared two cores, with 64 shards and 200,000 records (`scripts/kinds.sh`). Each rate ran for 10 s, in steps of 4,000 keys a second, or 8,000 for plain writes.
+A peak is the highest rate with at most 1% of acknowledgements late. Reads are not judged. The programs took turns three times, on a machine that had much other work.
+
+| | Before | After | Plain writes, after |
+|---|---|---|---|
+| Peak, keys a second | 8,000, and twice under that | 16,000, 12,000, 16,000 | 64,000, 56,000, 64,000 |
+| Share of plain | At most 0.13 | 0.25, 0.21, 0.25 | |
+| Servers' µs for each key, at the peak | 140 | 91 to 95 | 31 to 33 |
+
+The window's change was not measured without the commitment. Past the peak, both programs seal less than at it.
+
+## Slow shards
+
+A shard that cannot offer within half a beat had the leader [leave out the offbeat](seal-schedule.md). One such shard with one transaction so made everyone's plain writes a second later.
+It now [dates](dated-batches.md) its batch for the next beat, and the leader seals the offbeat between. Its plain writes go ahead in a batch of their own.
+
+In the simulation, the slowest disks that still let all transactions land are the same as before: fsyncs of 30% of a beat on every node do, and 35% do not.
+A part is tried for four epochs, which such a shard fills with only two offers.
+
+A censor found a way in at first. It attested late, was taken for slow, and so missed only beats. Its backups reported none of those, since the shard's cut had not moved, and the rollback then moved it in time to avoid a complaint.
+A missed date of offers is now reported, and counts for the offbeat too.
+
+We also tried holding parts for four beats instead of four epochs, since a second's epochs have halved that time. Two of the simulation's tests of busy keys then failed, since parts outlasted the appeals that they expect, so it was dropped.
+
+## What stands in the way
+
+The aim was 0.4 of plain. The profile is flat: trying and applying parts takes 29% of the servers' CPU, and the curve 13%. Past the peak, one late round cuts the nodes' budgets,
+and 10 to 20% of the offers are made again because they needed a dropped one on their page. In a small state many offers share a page, so that should be rarer at the full size, where this has not been measured.
