@@ -238,7 +238,7 @@ func (r *run) noteStalls() {
 	must(err)
 	defer f.Close()
 	for t := r.now(); sleep(r.load, 200*time.Millisecond); t = r.now() {
-		must(second(f.WriteAt([]byte{1}, 0)))
+		must(second(f.Write(make([]byte, 4096))))
 		if must(f.Sync()); r.now()-t > 0.7 {
 			r.add(event{Kind: "stall", T0: t})
 		}

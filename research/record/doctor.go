@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // doctor spoils a clean history in one way after another, and returns how many the checker missed.
@@ -58,6 +59,9 @@ func doctor(clean []event) (missed int) {
 	}
 	versions := func(e *event) bool { return e.Kind == "history" && len(e.Records) > 3 }
 	before := check(clean)
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	room := make(chan struct{}, 4)
 	kind := func(k string) func(*event) bool { return func(e *event) bool { return e.Kind == k } }
 	for _, c := range []struct {
 		what, want string
@@ -117,25 +121,32 @@ func doctor(clean []event) (missed int) {
 		{"objects that lack a record", "bad_objects", kind("objects"), func(e *event) { e.Count-- }, false},
 		{"one copy", "one_copy", kind("copies"), func(e *event) { e.Count = 1 }, false},
 	} {
-		events, caught := slices.Clone(clean), false
-		for i := len(events) - 1; i >= 0; i-- {
-			if e := events[i]; c.pick(&e) {
-				if c.spoil(&e); c.twin {
-					events = append(events, e)
-				} else {
-					events[i] = e
+		room <- struct{}{}
+		wg.Go(func() {
+			defer func() { <-room }()
+			events, caught := slices.Clone(clean), false
+			for i := len(events) - 1; i >= 0; i-- {
+				if e := events[i]; c.pick(&e) {
+					if c.spoil(&e); c.twin {
+						events = append(events, e)
+					} else {
+						events[i] = e
+					}
+					if c.want == "root_gap_calm" {
+						events = append(events, event{Kind: "root", Epoch: 1 << 20, Millis: clean[0].Millis + int64(end)*1000})
+					}
+					caught = len(check(events).found[c.want]) > len(before.found[c.want])
+					break
 				}
-				if c.want == "root_gap_calm" {
-					events = append(events, event{Kind: "root", Epoch: 1 << 20, Millis: clean[0].Millis + int64(end)*1000})
-				}
-				caught = len(check(events).found[c.want]) > len(before.found[c.want])
-				break
 			}
-		}
-		if !caught {
-			missed++
-		}
-		fmt.Printf("doctored: %-45s %-17s caught=%v\n", c.what, c.want, caught)
+			mu.Lock()
+			defer mu.Unlock()
+			if !caught {
+				missed++
+			}
+			fmt.Printf("doctored: %-45s %-17s caught=%v\n", c.what, c.want, caught)
+		})
 	}
+	wg.Wait()
 	return missed
 }

@@ -158,7 +158,11 @@ func record() ([]event, error) {
 	r.history.start = time.Now()
 	r.add(event{Kind: "start", Millis: r.history.start.UnixMilli(), Count: r.window})
 	r.create(append(strings.Fields(fmt.Sprintf("--window %d --shards 12 --shard-numbers 96 --slots 16 --page-records 8 --replace-after 12s --mirror-reads 150", r.window)), flag.Args()...))
-	defer func() { kill(r.procs...) }()
+	defer func() {
+		if kill(r.procs...); *power {
+			sh("umount -l %s/reg/machines/* || true", r.dir)
+		}
+	}()
 	r.start(r.procs...)
 	if err := r.prepare(); err != nil {
 		return nil, err

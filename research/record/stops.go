@@ -49,11 +49,11 @@ func (r *run) prepare() (err error) {
 	return err
 }
 
-// ownDisk moves a process's machine onto a file system of its own.
+// ownDisk moves a process's machine onto a file system of its own. That lies in memory, since one stall of a shared disk would be a fault of all.
 func (r *run) ownDisk(p *proc) {
 	if *power {
-		sh(`m=%s; truncate -s 3G $m.img; mkfs.ext4 -q -J size=16 -N 20000 $m.img; mv $m $m.first; mkdir $m
-			mount -o loop,discard,commit=60 $m.img $m; cp -a $m.first/. $m; rmdir $m/lost+found; rm -r $m.first; sync -f $m`, filepath.Dir(p.Dir))
+		sh(`m=%s; i=/run/$(basename $m).img; truncate -s 3G $i; mkfs.ext4 -q -J size=16 -N 20000 $i; mv $m $m.first; mkdir $m
+			mount -o loop,discard,commit=60 $i $m; cp -a $m.first/. $m; rmdir $m/lost+found; rm -r $m.first; sync -f $m`, filepath.Dir(p.Dir))
 	}
 }
 
@@ -66,8 +66,8 @@ func (r *run) powerCut(ps ...*proc) {
 	for _, p := range ps {
 		wg.Go(func() {
 			// EXT4_IOC_SHUTDOWN, without flushing the journal.
-			sh(`m=%s; mountpoint -q $m; python3 -c 'import fcntl,os,sys; fcntl.ioctl(os.open(sys.argv[1],0),0x8004587d,b"\2\0\0\0")' $m
-				umount $m || { sleep 2; umount $m; }; mount -o loop,discard,commit=60 $m.img $m`, filepath.Dir(p.Dir))
+			sh(`m=%s; i=/run/$(basename $m).img; mountpoint -q $m; python3 -c 'import fcntl,os,sys; fcntl.ioctl(os.open(sys.argv[1],0),0x8004587d,b"\2\0\0\0")' $m
+				umount $m || { sleep 2; umount $m; }; mount -o loop,discard,commit=60 $i $m`, filepath.Dir(p.Dir))
 		})
 	}
 	wg.Wait()
