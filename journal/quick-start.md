@@ -28,7 +28,7 @@ A replica that is behind catches up on the pages that changed, and its check the
 
 `TestAQuorumWithUndiscoveredDamageLosesNothing` seals writes on the word of a damaged member while the third is away, and then empties the primary's disk. The seeded runs hold most nodes' checks back by an epoch or two.
 
-**The order.** A node first checks the shards that it leads, since readers ask it first and it has their terms. Then come those that no other member proves yet, by its seat, and last the rest, as upkeep.
+**The order.** A node first checks hot shards and those that it leads, since readers ask it first and it has their terms. Then come those that no other member proves yet, by its seat, and last the rest, as upkeep.
 Pulses list the unchecked shards, so a slow or absent member does not leave a shard without a prover for long.
 
 Four things went wrong on the way.
@@ -41,6 +41,21 @@ Four things went wrong on the way.
 | An unchecked replica kept and saved no terms, so later readers of those epochs would have derived them. We read this in the code, and did not time it | It keeps them, though it proves nothing with them |
 
 The state `Unchecked`, the checks' own ranks and turns in the queue of repairs, the store's `Hurry` and the pulse's `Starting` are gone.
+
+## What twelve dense nodes showed
+
+The first run of this on twelve dense nodes missed the limits: half of the nodes served all their shards after 104 s. A store opened in about a second, but the checks had a tenth of each node's CPU.
+One cause was in the scheduler. These were in the start.
+
+| Found | Change | By itself |
+|---|---|---|
+| First touches of the cache's memory took 9 to 16% of a node's CPU, now in the batches | Until its checks end, a node caches only pages that are missed again and again | Page faults fell from 9 to 4% of a start's CPU, in two unpaired runs on three nodes of 22 million records |
+| Up to 15% derived terms for readers. The last seven to ten epochs before the cut had not been written, and only primaries saved terms | Large nodes write every epoch or two, and backups save theirs too. A full node's epoch then takes about 220 KB, and not 100 | 102 derivations after a cut, against 146 |
+| The replay of the WAL made a primary's first terms an amendment, which no backup could use until the sixteenth seal | A generation's first terms go whole | Most of one node's remaining derivations were then the first for a shard that it led |
+| A returning node first checked the shards that were to be handed back, and then had their readers and terms beside its other checks | It checks those last, and makes their terms only then | Not timed |
+
+**What stands in the way.** On those machines a check costs 410 ns a record, nearly half of it in the direct reads of single pages. So 37.5 million records take 15 s of a core, of which a node had 58%.
+Heads lie between their values, and only tables that kept them together would need fewer reads. The writes that gather during an outage are also partly refused as overloaded, and a client learns that 18 s or more later.
 
 ## Only the end of the log
 

@@ -71,6 +71,13 @@ sabotage "the recovery check" ': R10:' \
 sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
 	internal/node/recovery/attempt.go 'm.setTrust(c, unchecked)' 'm.setTrust(c, checked)'
 
+guard "an unchecked backup's own pages" internal/testing/sim TestAnUncheckedBackup \
+	internal/node/aids/take.go '|| s.Unchecked() ||' '||' \
+	internal/node/aids/take.go 'if s.Leads() || s.Unchecked() {' 'if s.Leads() {'
+
+guard "leaving unchecked copies uncounted" internal/testing/sim TestAStartTakesWrites \
+	internal/node/lagging/lagging.go 'case s.Whole() &&' 'case s.Ready() &&'
+
 sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
 
