@@ -45,3 +45,15 @@ Reading a shard's pending values once, in the log's order, would end that, for u
 At the full size, half of the nodes that returned after 60 s [had fetched whole shards](full-size.md#the-second-faults). They were those with odd numbers, and a node chooses among equal sources by its number.
 The second source was a learner, to which every record is a change. Learners have since come after the members, and we could not bring it back: an odd node that was away for 60 s, beside learners, was sent 9 MB for 12 full shards and wrote 8.
 It now hashes only the pages that changed before it takes batches, and moves its commitment by those alone.
+
+## Results
+
+One of four one-core nodes was emptied, and got 4.4 million records back, beside 400 writes a second. The old program is `8a6c371e`, and the new one also has the scheduler. They ran in turns on a busy machine.
+
+| | Before | After | 1.36 GB of files over TLS, hashed |
+|---|--:|--:|--:|
+| Seconds until it serves all | 14.6, 19.3, 19.8 | 8.6, 8.5, 5.7 | 13.3, 5.1, 4.0 |
+| CPU-seconds of all four nodes meanwhile, with their load | 10.0, 11.1, 12.3 | **10.8, 11.3**, 8.5 | 4.3, 4.1, 3.8 |
+
+**So the CPU missed its aim of a third.** The profiles' gains above come to about a quarter of a copy, and do not show through this noise. Most of the time that was gained is probably the scheduler's, which ended the pauses.
+The disk, TCP, AES and SHA-256 cost the same as in the floor, and are about half of a copy's profile.

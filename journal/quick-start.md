@@ -88,3 +88,18 @@ One node with 4.4 million records in 12 full shards, from its profile, on a shar
 
 We had expected the hashing to be the cost. It was within a quarter of its kernels, and over half of the check was page faults. A check now caches nothing, and led shards are read ahead afterwards, as upkeep.
 The commitment of a list of pages takes 5 ms for a full shard. So a full node's floor is about 5 CPU-seconds here, and 1.7 until each shard has a prover.
+
+## Results
+
+Four one-core nodes had 4.4 million records each, at 400 writes a second. The old program is `8a6c371e`, and the new one also has the scheduler and the fixed schedule of seals. They ran in turns on a busy machine.
+
+| Seconds | Before | After |
+|---|--:|--:|
+| Power cut for 3 s: until all replicas prove | 4.8, 4.4, 4.5 | 2.8, 2.5, 2.7 |
+| The same: a node's CPU | 2.3, 1.7, 2.1 | 2.0, 1.3, 1.9 |
+| The same: the slowest write | 10.3, 10.8, 11.6 | 9.7, 8.7, 8.7 |
+| One node restarts: until it proves all | 2.7, 3.1, 2.9 | 2.5, **3.7**, 2.3 |
+
+Stores so small gain little. With 32 million records and 5.2 GB of log, a node on half a core answered 1.7 s after its start, and opening its store took 0.4 CPU-seconds.
+That run was overloaded even without a fault, and its replicas all proved after 72 s. With 22 million records on a whole core they did after 12 to 19 s.
+[`research/starts`](../research/starts/README.md) has the scripts.

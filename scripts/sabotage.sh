@@ -73,7 +73,7 @@ sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
 
 guard "an unchecked backup's own pages" internal/testing/sim TestAnUncheckedBackup \
 	internal/node/aids/take.go '|| s.Unchecked() ||' '||' \
-	internal/node/aids/take.go 'if s.Leads() || s.Unchecked() {' 'if s.Leads() {'
+	internal/node/aids/take.go ' || s.Unchecked() {' ' {'
 
 guard "leaving unchecked copies uncounted" internal/testing/sim TestAStartTakesWrites \
 	internal/node/lagging/lagging.go 'case s.Whole() &&' 'case s.Ready() &&'
