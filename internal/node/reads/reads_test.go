@@ -303,7 +303,6 @@ func TestWrongTopOpeningIsNeverServed(t *testing.T) {
 		c.SealersDown.Store(true)
 		wantRefusal(t, refusal(c, n, epoch, "a"), httpwire.Unavailable, 2, 3)
 		c.SealersDown.Store(false)
-		c.Wait(time.Minute)
 		wantRead(t, c, n, epoch, "a", "1")
 	}
 }

@@ -136,6 +136,12 @@ func TestSpillsSaveCompactionsAndAStartNeedsNone(t *testing.T) {
 	s.holds(s.v, s.want)
 	s.holds(old, oldWant)
 
+	if s.Store = openStore(t, s.fs, s.options); s.Stats().PendingMemoryBytes > s.options.MemoryBytes/2 {
+		t.Errorf("after a start from hint files, its pending rows take %d bytes", s.Stats().PendingMemoryBytes)
+	}
+	s.holds(s.v, s.want)
+	s.holds(old, oldWant)
+
 	for _, path := range filesOf(t, s.disk, rows.HintSuffix) {
 		check(t, s.disk.Remove(path))
 	}

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file tests multiproofs and state diffs (R19, R20), on nodes that have no memory for pages.
@@ -88,14 +90,18 @@ func (c *cluster) counts() (sum node.Counts) {
 // coldScenario is scenario without room for pages. In shard 0, node 2 gets multiproofs and node 3 state diffs.
 func coldScenario(t *testing.T, l layout) *cluster {
 	l.memoryBytes = noRoomBytes
-	c := scenario(t, l)
+	return scenario(t, l).aided()
+}
+
+// aided writes until the backups get aids.
+func (c *cluster) aided() *cluster {
 	for range 12 {
 		if c.nodes[1].node().Status().MultiproofBatches > 0 && c.nodes[2].node().Status().StateDiffBatches > 0 {
 			return c
 		}
 		c.putToEachShard()
 	}
-	t.Fatalf("the backups get no aids\n%s", c.describe())
+	c.t.Fatalf("the backups get no aids\n%s", c.describe())
 	return nil
 }
 
@@ -121,8 +127,30 @@ func TestBackupsWithRoomGetNoAids(t *testing.T) {
 }
 
 func TestAFullLinkCarriesFewMultiproofs(t *testing.T) {
-	c := coldScenario(t, oneShard)
-	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: 7 << 10}, 1<<20
+	if err := coldScenario(t, oneShard).floodLink(7 << 10); err != nil {
+		t.Error(err)
+	}
+}
+
+// The bug depends on when the nodes' pulses leave, so it shows with only some of the seeds.
+func TestANearlyFullLinkCarriesFewMultiproofs(t *testing.T) {
+	t.Parallel()
+	l := oneShard
+	l.memoryBytes = noRoomBytes
+	var shown error
+	for seed := range uint64(4) {
+		for _, kib := range []int{8, 9, 10} {
+			t.Run(fmt.Sprint(kib, " KiB a second, seed ", seed+1), func(t *testing.T) {
+				shown = errors.Join(shown, seededScenario(t, seed+1, l).aided().floodLink(kib<<10))
+			})
+		}
+	}
+	known.Bug(t, "narrow-link-carries-unused-multiproofs", shown)
+}
+
+// floodLink writes beside a narrow link to node 2, and returns an error if most batches still get multiproofs on it.
+func (c *cluster) floodLink(bytesPerSecond int) (err error) {
+	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: bytesPerSecond}, 1<<20
 	multiproofs := func() uint64 { return c.nodes[1].node().Status().MultiproofBatches }
 	batches, before := c.shard().Cut.Seq, multiproofs()
 	sent := uint64(0)
@@ -136,10 +164,11 @@ func TestAFullLinkCarriesFewMultiproofs(t *testing.T) {
 		c.put(keys(0, 30)...)
 	}
 	if batches = c.shard().Cut.Seq - batches; sent > batches/2 {
-		t.Errorf("%d of %d batches had multiproofs, and %d were used", sent, batches, multiproofs()-before)
+		err = fmt.Errorf("%d of %d batches had multiproofs, and %d were used", sent, batches, multiproofs()-before)
 	}
 	c.Narrow = nil
 	c.finish()
+	return err
 }
 
 func TestFalseAidsCostOnlyTime(t *testing.T) {

@@ -115,7 +115,7 @@ func TestH7PlainWritesAreSealedThoughNoDateIsEverMet(t *testing.T) {
 
 func TestH7AShardThatIsTooSlowForOneEpochSealsBothKinds(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{1950 * time.Millisecond, 2200 * time.Millisecond, 3200 * time.Millisecond} {
+	for _, delay := range []time.Duration{1200 * time.Millisecond, 1950 * time.Millisecond, 2200 * time.Millisecond, 3200 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			c := withHistory(scenario(t, usualEpochs(oneShard)))
 			kept, _ := c.writeBoth(3)

@@ -1,11 +1,14 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -64,11 +67,40 @@ func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
 			for _, p := range c.sealers {
 				p.Disk.FreeBytes = func() uint64 { return uint64(test.sealerBytes) }
 			}
+			pause := c.interval / 2
+			if test.ends {
+				pause = c.interval / 25 // TestTheHoldEndsIfItFillsADiskInBursts has the longer one.
+			}
 			for range 20 {
 				c.put(keys(0, keyCount)...)
-				c.Run(c.interval / 25)
+				c.Run(pause)
 			}
 			c.checkHold(first, test.ends)
+		})
+	}
+}
+
+// Some measurements of the disk then come while a burst is accepted and not yet stored.
+func TestTheHoldEndsIfItFillsADiskInBursts(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 2 * time.Second} {
+		t.Run(interval.String(), func(t *testing.T) {
+			l := checkpointing()
+			l.window, l.interval = 3, interval
+			c := &archived{cluster: scenario(t, l)}
+			first := c.beginHold()
+			c.seals(6)
+			disk := &c.nodes[0].Disk
+			sizeBytes := disk.Files.Bytes() + 96<<20 + 300<<10
+			disk.FreeBytes = func() uint64 { return uint64(sizeBytes - disk.Files.Bytes()) }
+			for range 20 {
+				c.put(keys(0, keyCount)...)
+				c.Run(c.interval / 2)
+			}
+			var shown error
+			if c.directory().WindowStart <= first {
+				shown = errors.New("the hold goes on")
+			}
+			known.Bug(t, "bursts-hide-a-hold-that-fills-a-disk", shown)
 		})
 	}
 }

@@ -306,6 +306,19 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// Most seeds draw beats that are too short for interim seals, which every real registry has. Here they get the usual ones.
+func TestOffbeatSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		if l := randomLayout(seed); l.interval != usualEpochs(l).interval {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				runLayout(t, seed, usualEpochs(l))
+			})
+		}
+	}
+}
+
 func TestASeedReplays(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/4); seed++ {
