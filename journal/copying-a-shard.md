@@ -57,3 +57,4 @@ One of four one-core nodes was emptied, and got 4.4 million records back, beside
 
 **So the CPU missed its aim of a third.** The profiles' gains above come to about a quarter of a copy, and do not show through this noise. Most of the time that was gained is probably the scheduler's, which ended the pauses.
 The disk, TCP, AES and SHA-256 cost the same as in the floor, and are about half of a copy's profile.
+A profiler that had been left running sampled the nodes' cores throughout these runs, and those of [the quick start](quick-start.md#results), for both programs alike.
