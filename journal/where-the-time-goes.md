@@ -53,3 +53,10 @@ The recorded history of the power cut had 12,290 sealed writes, 494 transactions
 
 **A fault of our measuring.** The starved load machine was still reading back its second round when its third began to write the same keys, and reported 58 wrong answers, each "a value that this load never writes".
 All were read in epochs 775 to 792, and the third round began at 768. We did not compare the values with the third round's. No other part of any round had a wrong answer. Rounds must wait for each other.
+
+## After them
+
+These questions were written before the machines started.
+
+1. Can sealers of two cores seal 8,192 changing shards every second, and does a write that misses a seal then keep its limit? Twelve nodes have a twentieth of the shards, and cannot tell.
+2. What does the second seal cost the nodes, and do caches take 50,000 hot reads a second without making other shards late?
