@@ -3,19 +3,25 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (17)
+## Bugs: open (20)
+
+### Lost data
+
+- [An epoch that is damaged in an archive's index and in its object costs records that are sound](bugs/twice-damaged-epoch-costs-sound-records.md)
 
 ### Broken promise
 
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
+- [Bursts of writes keep a small hold from ending before it has filled a disk](bugs/bursts-hide-a-hold-that-fills-a-disk.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
-- [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
+- [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
+- [A nearly full link goes on carrying multiproofs that are not used](bugs/narrow-link-carries-unused-multiproofs.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
@@ -769,7 +775,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Appeals against a primary that ignores a write](appeals.md)
 - [Archives](archive.md)
 - [Promises that changed since b9282241, and text that disagreed](audit-of-the-promises.md)
-- [What became of the tests of b9282241](audit-of-the-tests.md)
+- [Which changed fault tests were eased](audit-of-the-tests.md)
 - [A backfill beside live writes](backfills.md)
 - [Backups](backups.md)
 - [The bake-off](bake-off.md)
@@ -797,6 +803,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Implementing the commitment](commitment.md)
 - [Strangers' connections](connections.md)
 - [A chart for Kubernetes](containers.md)
+- [What the copy of a lost node's shards costs](copying-a-shard.md)
 - [What the fixes since 4e21f80 cost](cost-of-the-fixes.md)
 - [What keepers, typed batches and transactions cost a plain write](cost-of-the-redesigns.md)
 - [A crowd's reads, and its credit](crowd-reads.md)
@@ -853,6 +860,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A newcomer's trial of the manual](newcomer.md)
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
+- [One commitment for all of a shard's offers](one-commitment.md)
 - [Running only one format](one-format.md)
 - [A hot shard's mirrors come in one wave](one-wave.md)
 - [One way in for a proof](one-way-in-for-a-proof.md)
@@ -893,6 +901,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The root log](root-log.md)
 - [The runs of commit 4e21f80, beside v0.1.0](runs-4e21f80.md)
 - [Many small nodes](scale.md)
+- [One scheduler for a node's cores](scheduler.md)
 - [A fixed schedule of seals](seal-schedule.md)
 - [A sealer that comes back](sealer-recovery.md)
 - [The sealers](sealers.md)
