@@ -277,7 +277,7 @@ func TestInterimSealsLeaveACopyItsHalfOfTheHold(t *testing.T) {
 		d.Epoch, d.All[0].HoldInterims = 2*regular, regular
 		f.directory.Store(d)
 		if err := f.puller.mayGoOn(t.Context(), &change{}); f.epochsLeft(d, 0) != left-regular || (err == nil) != (regular < left/2) {
-			t.Errorf("after %d halved epochs, %d of %d are left, and the copy gets %v", regular, f.epochsLeft(d, 0), left, err)
+			t.Errorf("after %d beats with offbeats, %d of %d are left, and the copy gets %v", regular, f.epochsLeft(d, 0), left, err)
 		}
 	}
 }

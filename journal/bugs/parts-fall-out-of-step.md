@@ -8,7 +8,7 @@ Test: "parts that have missed each other are sent again together" in `js/test/pa
 
 **Cause.** A primary holds a part for four epochs, and the client sends each part again by itself. The failover put the parts out of step, and the starved client took longer to hear a conflict and resend than a primary holds a part.
 A trace at the leading sealer showed 200 parts on one node in epochs 108 to 112, on the other in 116 to 120, and on the first again from 123. No transaction was whole before epoch 127, when the patience of 10 s was all but gone.
-By reading, the Go client does the same. With the default epochs it takes a client that needs about 8 s from a conflict to the next arrival.
+By reading, the Go client does the same. With epochs of 2 s it took a client that needs about 8 s from a conflict to the next arrival. With [a seal each second](../one-commitment.md#slow-shards), that is about 4 s.
 
 A second cause lies behind that one. So starved a cluster takes 9 to 19 transactions in a round, and misses every other round. Called parts use up their epochs in those rounds too.
 

@@ -14,4 +14,5 @@ The same runs now seal 700 to 780 a second, and 200 to 650 on fewer cores. [Slow
 
 **Cost.** None while the quickest append takes under 2% of an epoch. Above that, plain writes are closed earlier by twice the excess. That cost them 0.1 s at delays of 100 and 200 ms, and saved them 1.4 s at 300.
 
-**What is left.** From about a third of an epoch on, a notice and two appends outlast the epoch, and [no transaction lands](../../docs/protocol.md#transactions), as before.
+**What is left.** From about a third of a beat on, a notice and two appends outlast the beat, and [no transaction lands](../../docs/protocol.md#transactions), as before.
+[A fixed schedule](../seal-schedule.md#transactions) has since replaced those rounds, and [that limit is the same](../one-commitment.md#slow-shards).

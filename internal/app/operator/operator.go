@@ -29,7 +29,7 @@ const (
 	patience   = 30 * time.Second
 	roundPause = 250 * time.Millisecond
 
-	// A Hold's lease lasts leaseEpochs, which is 10 minutes of 2 s epochs and half
+	// A Hold's lease lasts leaseEpochs, counted in beats. That is 10 minutes by default, and half
 	// a minute of the shortest. It is renewed every leaseRenewal.
 	leaseEpochs  = 300
 	leaseRenewal = 5 * time.Second

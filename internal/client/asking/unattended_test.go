@@ -88,7 +88,7 @@ func TestAQueuedReadMovesAndIsSentOnce(t *testing.T) {
 		time.Sleep(time.Second)
 		stayed, moved := r.take(r.first), r.take(mirror)
 		if len(stayed) != 0 || len(moved) != 1 {
-			t.Fatalf("got %d reads for the overrun node and %d for the mirror, want 0 and 1", len(stayed), len(moved))
+			t.Fatalf("got %d reads for the overrun node and %d for the cache, want 0 and 1", len(stayed), len(moved))
 		}
 		moved[0].answer()
 		if err := <-ended; err != nil {
