@@ -27,7 +27,7 @@ type Process struct {
 	// The rest is a node's, and only in a Status.
 	Records        uint64 `json:"records,omitzero"` // in the shards that it is a member of
 	Primaries      int    `json:"primaries,omitzero"`
-	Writes         uint64 `json:"writes,omitzero"` // to those that it leads, in the last epoch
+	Writes         uint64 `json:"writes,omitzero"` // to those that it leads, in the last beat
 	BusyPercent    int    `json:"busy_percent,omitzero"`
 	StalledPercent int    `json:"stalled_percent,omitzero"`
 	DiskWaitMs     int64  `json:"disk_wait_ms,omitzero"` // the longest in an epoch

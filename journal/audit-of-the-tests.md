@@ -25,7 +25,7 @@ They used to get interim seals after every failover, and every real registry has
 | Change | Why |
 |---|---|
 | Five tests went from beats of 1 s to 2 s, with the same bounds in beats | With 1 s three of them fail: a plain write beside a burst takes 1.9 beats, one beside a slow split 1.6, and a split three epochs. Only a hidden flag for tests gives such beats |
-| Two helpers send sooner after a seal | The tests count epochs from a write that makes its round, and the round now comes earlier |
+| Two of the tests' functions send sooner after a seal | The tests count epochs from a write that makes its round, and the round now comes earlier |
 | `TestAppealsFromABacklogMoveNoShard` has slower links | With the old ones no appeal lands, so it showed nothing |
 | `TestAnEarlyReleaseThatGivesRoomSparesTheHold` measures the disk anew | With the old figure the release is never called for. It must still come, and the hold must still go on |
 | A light node may send three reports an epoch, from 1.5. A node that was never a keeper stores its root less often. Silence on a stream shows only after a message | Each is the stated cost of a design, and no promise rests on the old bound |

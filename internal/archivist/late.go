@@ -106,7 +106,7 @@ func (f *follower) recallArrears() {
 	f.publishArrears()
 }
 
-// catchUp adds late shards for up to half an epoch, and starts the next probe.
+// catchUp adds late shards for up to half a beat, and starts the next probe.
 func (f *follower) catchUp(ctx context.Context) {
 	s := &f.arrears
 	select {

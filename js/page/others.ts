@@ -4,7 +4,7 @@ import { Client, type Header } from "../src/index.js";
 import { getJSON, NODE_URL } from "./cluster.js";
 
 const NODES_ASKED = 16;
-/** Roots are late at this age. Epochs last 2 seconds unless the registry chose otherwise. */
+/** Roots are late at this age. Epochs last at most 2 seconds, unless the registry chose otherwise. */
 export const LATE_ROOT_MS = 15_000;
 
 /** What some other nodes say: one still gets new roots, none does, some do not and the rest are silent, or all are silent. */

@@ -25,7 +25,7 @@ func firstStartCommand(a *app) *cobra.Command {
 		Long: "Give the sealers in one machine's FOLDER the right to start the registry for a day, as init did.\n" +
 			"Run it on each machine, whether or not that is serving.\n\n" +
 			"It is your word that this registry has NEVER had a root. If it has had one, and lost its disks, it\n" +
-			"would sign a second log under the key that clients have pinned. Restore an export into a new\n" +
+			"would sign a second log under the key that clients have pinned. Restore a backup into a new\n" +
 			"registry instead. If in doubt, run init again.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {

@@ -130,7 +130,7 @@ func (a *app) printMembers(cmd *cobra.Command) error {
 }
 
 func describeLoad(p client.Process) string {
-	text := fmt.Sprintf("%d records; leads %d, with %d writes an epoch; %d%% busy, %d%% stalled, disk waits %d ms",
+	text := fmt.Sprintf("%d records; leads %d, with %d writes a beat; %d%% busy, %d%% stalled, disk waits %d ms",
 		p.Records, p.Primaries, p.Writes, p.BusyPercent, p.StalledPercent, p.DiskWaitMs)
 	if p.Trouble != "" {
 		text += "; " + inline([]byte(strings.ToUpper(p.Trouble)))

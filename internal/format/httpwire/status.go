@@ -13,7 +13,7 @@ type Process struct {
 type NodeLoad struct {
 	Records        uint64 `json:"records,omitzero"` // in the shards that it is a member of
 	Primaries      int    `json:"primaries,omitzero"`
-	Writes         uint64 `json:"writes,omitzero"` // to those that it leads, in the last epoch
+	Writes         uint64 `json:"writes,omitzero"` // to those that it leads, in the last beat
 	BusyPercent    int    `json:"busy_percent,omitzero"`
 	StalledPercent int    `json:"stalled_percent,omitzero"`
 	DiskWaitMs     int64  `json:"disk_wait_ms,omitzero"` // the longest in an epoch
@@ -31,7 +31,7 @@ type ShardStatus struct {
 	SlotsUsed uint32 `json:"slots_used"` // zero, like the sizes, if no replica has reported
 	Records   uint64 `json:"records"`
 	Bytes     uint64 `json:"bytes"`
-	Writes    uint64 `json:"writes"` // in the last epoch reported
+	Writes    uint64 `json:"writes"` // in the last beat reported
 	Reads     uint64 `json:"reads"`
 }
 

@@ -259,7 +259,7 @@ type Pace struct {
 	MachinePercent uint8         // of those cores that was taken, by anyone; zero if not known
 	LogWait        time.Duration // the longest that anything waited to be durable, or for a store that holds writers up
 	StalledPercent uint8         // of the time in which its loop should have run and did not
-	Behind         bool          // at the seal, a batch had waited half an epoch for a core
+	Behind         bool          // at the seal, a batch had waited half a beat for a core
 	Lagging        bool          // it has long been losing the sealed cuts of its shards, though its repairs make progress
 }
 
