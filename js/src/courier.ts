@@ -9,7 +9,7 @@ import { type Consignment, type Ending, Lanes } from "./lanes.js";
 import { isLargePart, type LargeTurns } from "./large.js";
 import { isFinal } from "./outcome.js";
 import { Patience } from "./patience.js";
-import { type Commit, keepsDeadline, type Pending, review, whyUnknown } from "./pending.js";
+import { awaitsSuccessor, type Commit, keepsDeadline, type Pending, review, whyUnknown } from "./pending.js";
 import { type Path, Routes, type WritePort } from "./primaries.js";
 import { Resends } from "./resends.js";
 import { type Content, type Operation, type Part, sizeOf } from "./signing.js";
@@ -159,10 +159,18 @@ export class Courier {
     return routes;
   }
 
+  private heldBack(due: Pending[], routes: Routes, keyOf: (p: Pending) => Uint8Array, together: boolean): Set<Pending> {
+    const { now } = this.port.dates;
+    const waiting = new Set(due.filter((p) => awaitsSuccessor(p, () => routes.nameOf(keyOf(p)), now)));
+    return new Set([...waiting, ...this.resends.held(due.filter((p) => !waiting.has(p)), routes, keyOf, together)]);
+  }
+
   /** Starts an attempt at each write, and passes each to `ended` once, when `last` says how it went. */
   private async attempt(writes: Pending[], ended: (some: Pending[]) => void, commit?: Commit): Promise<void> {
     const fetching = this.routes();
+    const wasFresh = this.port.dates.now.fresh;
     const [routes] = await Promise.all([fetching, this.port.dates.refresh().catch(() => undefined)]);
+    if (wasFresh && !this.port.dates.now.fresh) await this.port.dates.refresh().catch(() => undefined);
     const { now } = this.port.dates;
     if (!now.fresh) {
       for (const p of writes) [p.last, p.failedAt] = [NO_ROOT, undefined];
@@ -176,8 +184,8 @@ export class Courier {
       ended(some);
     };
     const keyOf = (p: Pending) => (commit?.operations[commit.pending.indexOf(p)] ?? p.ticket.content).key;
-    // Those that the budget holds back end as their last attempts did, so their patience runs as if they had been sent.
-    const held = routes ? this.resends.held(writes, routes, keyOf, commit !== undefined) : new Set<Pending>();
+    // Those that are held back end as their last attempts did, so their patience runs as if they had been sent.
+    const held = routes ? this.heldBack(writes, routes, keyOf, commit !== undefined) : new Set<Pending>();
     const sentAt = performance.now();
     const record = (endings: Ending<Sending>[]) => {
       const [some, at] = [[] as Pending[], performance.now()];
@@ -186,7 +194,7 @@ export class Courier {
         const primary = down ? routes?.holdersOf(item.content.key)[0] : undefined;
         if (primary) this.client.nodes.demote(primary.url);
         for (const p of item.pending) {
-          [p.last, p.down] = [verdict, down];
+          [p.last, p.down, p.tookMs] = [verdict, down, at - sentAt - excusedMs];
           if (!claims(verdict)) p.patience?.excuse(excusedMs);
           if (lookupFailed(verdict)) p.patience?.excuseLookup(at - sentAt);
           some.push(p);

@@ -103,6 +103,8 @@ export class Dates {
   private askedAt = -Infinity;
   /** How old the last statement that was seen to follow another seemed on arrival. So a wrong clock stops no write. */
   private skewMs = 0;
+  /** How old a statement seems as soon as nodes have it. It rises slowly, since one that was asked for late seems older. */
+  private lagMs = 0;
   private refreshing: Promise<void> | undefined;
   private following: Promise<void> | undefined;
   private calls = 0;
@@ -159,8 +161,9 @@ export class Dates {
 
   private async seekNext(): Promise<void> {
     const { epoch, beatMs, ageMs } = this.now;
+    const outMs = Math.max(ageMs, Date.now() - (this.newest?.timeMs ?? 0) - this.lagMs);
     // A call may be waiting for nothing else, so this must keep the program running.
-    await sleep(Math.max(0, beatMs - LEAD_MS - ageMs), undefined, { signal: this.closed });
+    await sleep(Math.max(0, beatMs - LEAD_MS - outMs), undefined, { signal: this.closed });
     if (this.now.epoch === epoch) await this.poll(epoch + 1);
   }
 
@@ -192,6 +195,7 @@ export class Dates {
     if (last && statement.epoch <= last.epoch) return statement;
     if (last && awaited && Math.max(at - this.askedAt, Math.abs(statement.timeMs - last.timeMs)) <= FRESH_MS) {
       this.skewMs = Date.now() - statement.timeMs;
+      this.lagMs = this.skewMs - this.lagMs > SPAN_MS / 2 ? this.skewMs : Math.min(this.skewMs, this.lagMs + LEAD_MS / 2);
     }
     [this.newest, this.learnedAt, this.askedAt] = [statement, at, at];
     this.onChange?.();

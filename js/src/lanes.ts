@@ -174,8 +174,16 @@ export class Lanes<T extends Consignment> {
   }
 
   private drain(lane: Lane): void {
-    if (!this.port.dates.now.fresh) report(excuse(empty(lane)).map((parcel) => [parcel, NO_ROOT]));
-    while (waits(lane) && hasRoom(lane) && !this.full(lane)) void this.request(lane);
+    if (!this.port.dates.now.fresh) void this.awaitRoot(lane);
+    else while (waits(lane) && hasRoom(lane) && !this.full(lane)) void this.request(lane);
+  }
+
+  /** The statement may have grown old only because this program was busy, so the seeds are asked before any write fails. */
+  private async awaitRoot(lane: Lane): Promise<void> {
+    const { dates } = this.port;
+    await dates.refresh().catch(() => undefined);
+    if (!dates.now.fresh) report(excuse(empty(lane)).map((parcel) => [parcel, NO_ROOT]));
+    this.schedule(lane);
   }
 
   /** Signs and encodes the writes of a request that leaves now. */

@@ -43,9 +43,9 @@ export class Patience {
     return inDoubt ? Math.max(this.eachMs, MOST_PATIENCE * this.eachMs - this.renewedMs) : this.eachMs;
   }
 
-  /** Reports whether a failed attempt is followed by another. */
-  lasts(inDoubt: boolean): boolean {
-    return this.usedMs < this.spanMs(inDoubt);
+  /** Reports whether a failed attempt is followed by another, or would be if it ended in `afterMs`. */
+  lasts(inDoubt: boolean, afterMs = 0): boolean {
+    return this.usedMs + afterMs < this.spanMs(inDoubt);
   }
 
   /** Returns for how long an appeal is awaited that starts now. */

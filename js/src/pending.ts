@@ -22,6 +22,8 @@ export interface Pending {
   turnedAway?: boolean;
   /** Its last attempt at a node got no connection, and the link was not to blame. */
   down?: boolean;
+  /** How long that attempt took. */
+  tookMs?: number;
   /** The shard and primary at which its last attempt has failed, if a repeat there would count as a retry. */
   failedAt?: string;
   /** How many of its attempts were lost, and did not show their node to be down. */
@@ -63,6 +65,16 @@ export function pendingOf(ticket: Ticket): Pending {
 export const keepsDeadline = (p: Pending, commit: Commit | undefined): boolean =>
   (commit?.pending ?? [p]).some(({ hopeless }) => hopeless ?? p.last.reason === "conflict");
 
+/** A failover takes less than a span of beats, and those pass only while sealers run. */
+const isDownForLong = (p: Pending, now: Moment) => p.last.reason === "unreachable" && p.down === true && now.deadline(0) > p.ticket.deadline;
+
+/**
+ * Reports whether p spends the rest of its patience waiting for another primary. Each attempt at a silent
+ * one takes seconds, and one more would end after the patience and hold up the refusal.
+ */
+export const awaitsSuccessor = (p: Pending, shard: () => string, now: Moment): boolean =>
+  isDownForLong(p, now) && p.patience?.lasts(false, p.tookMs) === false && p.failedAt === shard();
+
 /** Returns the operation whose failure says most about a transaction. */
 export function culpritOf({ finished, pending }: Commit): Pending {
   const givenUp = finished.filter((p) => !claims(p.last));
@@ -97,9 +109,8 @@ function goesOn(p: Pending, commit: Commit | undefined, now: Moment): boolean {
     if (commit ?? ticket.live) for (const each of commit?.pending ?? [p]) each.patience?.renew();
   }
   // Once a refusal can soon be proven, doubt is no reason to wait for a shard without a quorum. The appeal must come first.
-  // A failover takes less than a span of beats, and those pass only while sealers run. A failed connection takes seconds, so it counts sooner.
-  const overdueBeats = now.deadline(0) - ticket.deadline;
-  const provable = last.reason === "no_quorum" ? overdueBeats > now.span / 2 : last.reason === "unreachable" && p.down === true && overdueBeats > 0;
+  // A failed connection takes seconds, so it counts sooner.
+  const provable = last.reason === "no_quorum" ? now.deadline(0) - ticket.deadline > now.span / 2 : isDownForLong(p, now);
   const waitsItsTurn = bulk !== undefined && passes(last) && performance.now() - bulk.decidedAt < patience.spanMs(inDoubt);
   const lasts = patience.lasts(inDoubt && !provable) || waitsItsTurn;
   const lapses = last.reason === "expired" || now.isPast(ticket.deadline);

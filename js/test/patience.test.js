@@ -57,6 +57,26 @@ test("a range's delete outlasts versions that use up its rate", async (t) => {
   assert.deepEqual(await publisher.deleteRange({ end: "z" }), { deleted: 1, kept: 0 });
 });
 
+test("a write that waited in a busy program does not fail for want of a root", async (t) => {
+  const { publisher } = await scripted(t, seal, { patienceMs: 0 });
+  let stalledMs = 0;
+  for (const clock of [performance, Date]) {
+    const now = clock.now.bind(clock);
+    t.mock.method(clock, "now", () => now() + stalledMs);
+  }
+  const lanes = publisher.courier.lanes.writes;
+  const send = lanes.send.bind(lanes);
+  lanes.send = (...args) => (send(...args), (stalledMs = 11_000));
+  assert.equal((await publisher.put("k", "v")).outcome, "sealed");
+});
+
+test("a busy program does not take its link for slow", async (t) => {
+  const { publisher, primary } = await scripted(t, seal);
+  const reached = publisher.connections.probes.reachesAny([primary.url]);
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1200);
+  assert.equal(await reached, true);
+});
+
 describe("patience", { concurrency: true }, () => {
   test("a refused write is tried again while another primary is silent", async (t) => {
     const log = new TestLog().seal(2);

@@ -8,7 +8,7 @@ Cases: none, restart (killed for 1 s), away (killed for 60 s), pause (stopped fo
 kill (killed for 6 s), freeze (stopped for 6 s), slow (stopped for 80 ms in every 100), hiccup (0.5 s in every 5), hot.
 A case such as kill@0.4 comes that many seconds later in the epoch, and none=8000 has that rate.
 """
-import json, os, shutil, signal, subprocess as sp, sys, threading, time, urllib.request
+import json, os, shutil, signal, subprocess as sp, sys, time, urllib.request
 
 E = os.environ.get
 WORK, PORT = E('WORK', os.getcwd()), int(E('PORT', 7400))
