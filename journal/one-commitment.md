@@ -37,6 +37,7 @@ A peak is the highest rate with at most 1% of acknowledgements late. Reads are n
 | Servers' µs for each key, at the peak | 140 | 91 to 95 | 31 to 33 |
 
 The window's change was not measured without the commitment. Past the peak, both programs seal less than at it.
+In single runs, transactions within one shard held 24,000 keys a second at 68 µs, and 12,000 at 116 µs under a kept prefix. Those were the highest rates tried.
 
 ## Slow shards
 
