@@ -14,3 +14,5 @@ simulation could not repeat it. Mirrors are still granted by the number of reads
 **Test.** `TestARangeIsPacedByItsRecords`. In the original case 24,519 writes a second are now sealed, with a p99 of 2.7 s, beside 6,918 ranges a second. Its control passes.
 
 **Cost.** Ranges are slowed sooner while writes wait.
+
+**Since then** that pace and its test have gone. [The scheduler](../scheduler.md) charges each read by its CPU time, which `TestReadsKeepTheirShareWhileJobsAreBehind` tests. The original case has not been run with it.

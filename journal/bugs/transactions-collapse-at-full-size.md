@@ -22,7 +22,7 @@ With all of it, at 1,500 a second on six cores, one run sealed 100% from 70 to 1
 Beside other publishers' plain writes, 84 to 100% of transactions were still late a minute after a restart, a burst or a pause. With the second round, [0.4 to 1.3% were](../halved-epochs.md#figures).
 
 **Tests.** `TestT10ABacklogEndsBesideAnothersPlainWrites`, `TestT10TransactionsRecoverWhileTheLoadLasts`, `TestT10TransactionsKeepUpBesideRepeatedStalls`, `TestT10APartThatWasLeftOverIsInTheNextBatch`, `TestRepeatedStallsLeaveNoLastingBacklog`,
-`TestABacklogLengthensTheRoundUnlessOthersWritePlainly`, `TestEveryNodeGetsThePartsOfTheSameTransactionsFirst` and `TestPartsThatWaitForCreditEndWithTheirTransactions`. [The recovery benchmark](../recovery-benchmark.md) uses real processes.
+`TestEveryNodeGetsThePartsOfTheSameTransactionsFirst` and `TestPartsThatWaitForCreditEndWithTheirTransactions`. [The recovery benchmark](../recovery-benchmark.md) uses real processes.
 
 **Cost.** Format 5 has a field in each node's report, with about 35 bytes for each waiting part, and a new message. A registry has the old behaviour until it is finalized.
 A transaction that has lacked a part at two seals takes one more epoch once that comes. The leader sorts the waiting transactions after each seal; that time was not measured.

@@ -10,7 +10,7 @@
 // [Speed] measures what a write costs. The [Allowance] turns that, the node's memory and the backups'
 // [Debt] into one number, the window, which [Credit] divides among the publishers. [Rounds] says when
 // the writes that were taken are closed into batches, and [Budget] and [Offers] do so for transactions.
-// [Flood] and [Yield] slow readers down when they would starve all this.
+// Package sched keeps readers to their share, so that they cannot starve all this.
 //
 // The package does no I/O and reads no clock. Times are those of machine.Env.Now.
 package pace
