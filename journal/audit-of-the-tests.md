@@ -9,16 +9,18 @@ Where a limit, a load or a timing had changed, the reviewer put the old one back
 |---|---|---|
 | Three tests of damaged archives | They required less, or damaged less | They fail: [an open bug](bugs/twice-damaged-epoch-costs-sound-records.md) |
 | The tests of a lost manifest or table | Their volumes now had objects, which those of a release do not have at first | One flipped bit in a manifest cost all ten epochs. This is fixed |
-| `TestTheHoldEndsOnlyForRoomThatItHasTaken` | A shorter pause between bursts | One case fails: [an open bug](bugs/bursts-hide-a-hold-that-fills-a-disk.md). The others have the old pause again |
+| `TestTheHoldEndsOnlyForRoomThatItHasTaken` | A shorter pause between bursts | One case failed. [That bug is fixed](bugs/bursts-hide-a-hold-that-fills-a-disk.md), and the test is restored |
 | `TestAFullLinkCarriesFewMultiproofs` | A link of 7 KiB a second, which is more plainly full than one of 8 | It fails: [an open bug](bugs/narrow-link-carries-unused-multiproofs.md) |
 | `TestWrongTopOpeningIsNeverServed` | It waited a minute before the read that must succeed | It passes, and is restored |
 | `TestSpillsSaveCompactionsAndAStartNeedsNone` | It bounded the memory only of a start without hint files | It passes, and now has both starts |
 | `TestH7AShardThatIsTooSlowForOneEpochSealsBothKinds` | It lost the delay of 1.2 s | It passes, and is restored |
+| The tests of [kept writes that queue](bugs/kept-writes-spend-patience-in-a-queue.md) | The one that replaced them sends one kept write in each beat | A new one sends 300 at once. It fails at 8a6c371e, and passes now |
 
 ## Eased without being edited
 
 A registry whose beats are a second apart or less now has no interim seals. Three seeds in four draw such beats, and so do most scenarios and nearly all tests of real processes.
 They used to get interim seals after every failover, and every real registry has them. `TestOffbeatSeeds` now runs those seeds with beats of 2 s as well. The tests of real processes still mostly lack offbeats.
+Four of those, with kills, power cuts and lost replicas, passed once with beats of 1.1 s. The two tests named `TestNewGenerationsForOverloadedPrimaries…` count seals with beats of 1 s, and so can no longer find too many.
 
 ## Sound
 
@@ -35,3 +37,8 @@ They used to get interim seals after every failover, and every real registry has
 
 The tests of [the restored keeper](bugs/restored-keeper-gives-a-lease.md), of [the revived key](bugs/backfill-revives-a-key-past-its-overflow.md) and of [the third case of a copy's gap](bugs/copy-goes-on-past-a-gap.md) fail at 8a6c371e and pass now.
 That of [the crowded write port](bugs/crowded-write-port-cuts-writes.md) was expected to fail there, and passes with the same load and limits.
+
+## The scenarios with offbeats
+
+Nearly the whole simulation was run once with beats of 2 s in place of 1 s. Of 448 tests 15 failed, and none on a wrong answer. Most of those mix counts of epochs with counts of beats, or outlast an id's two minutes. Not all were traced.
+One is a lead: in `TestKeptWritesStarveNoSplit`, where a batch then takes 5 s to reach the backups, some kept writes were refused as `overloaded` in the last of their six attempts.

@@ -70,7 +70,7 @@ func (n *Node) surveyHold() *hold.Survey {
 	if held.First >= held.End {
 		return nil
 	}
-	survey := &hold.Survey{Epochs: held, Pins: n.recovery.Pins(), FreeBytes: n.room.SpareBytes(), Margins: n.room.Margins()}
+	survey := &hold.Survey{Epochs: held, Pins: n.recovery.Pins(), FreeBytes: n.room.FreeBytes(), Margins: n.room.Margins()}
 	survey.OutgrownBytes, survey.Deleting = n.room.OutgrownBytes(), n.upkeep.Dropping()
 	for _, s := range n.shards.All() {
 		survey.Deleting = survey.Deleting || n.recovery.Gone(s.Copy)

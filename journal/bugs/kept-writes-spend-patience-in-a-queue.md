@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: the set-up of `js/test/history.test.js`, in CI
-Test: `TestH7AShardThatIsTooSlowForOneEpochSealsBothKinds`
+Test: `TestH7ASlowShardSealsManyKeptWritesThatComeAtOnce`, `TestH7AShardThatIsTooSlowForOneEpochSealsBothKinds`
 
 **How it showed.** A whole cluster shared one core with 24 busy loops. In one call of eleven, 37 of 301 writes ended `refused: overloaded`.
 

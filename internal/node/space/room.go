@@ -34,7 +34,8 @@ const (
 type disk struct {
 	short, full bool
 	clogged     bool  // the store's compactions wait for failed reads to pass, and its memory is used up
-	spareBytes  int64 // free beyond the store's reserve, and what is accepted and not yet stored
+	freeBytes   int64 // beyond the store's reserve
+	spareBytes  int64 // beyond that, and what is accepted and not yet stored
 	measuring   bool
 	measureAt   time.Duration
 }
@@ -67,7 +68,8 @@ func (r *Room) Measure() {
 		if free-owedBytes > ampleBytes {
 			s.measureAt = now + ampleInterval
 		}
-		s.measuring, s.short, s.full, s.clogged, s.spareBytes = false, short, full, clogged, free-owedBytes
+		s.measuring, s.short, s.full, s.clogged = false, short, full, clogged
+		s.freeBytes, s.spareBytes = free, free-owedBytes
 	})
 }
 
@@ -202,8 +204,8 @@ func (r *Room) Refusal() wire.Reason {
 	return wire.NoReason
 }
 
-// SpareBytes returns the free disk beyond the store's reserve, and beyond what is accepted and not yet stored.
-func (r *Room) SpareBytes() int64 { return r.disk.spareBytes }
+// FreeBytes returns the free disk beyond the store's reserve. It includes the room of what is accepted and not yet stored, and so does not dip with each burst.
+func (r *Room) FreeBytes() int64 { return r.disk.freeBytes }
 
 // DiskFull reports whether the disk is too full for batches.
 func (r *Room) DiskFull() bool { return r.disk.full }

@@ -113,6 +113,23 @@ func TestH7PlainWritesAreSealedThoughNoDateIsEverMet(t *testing.T) {
 	c.finish()
 }
 
+// Each write is sent once, so none needs its client's patience.
+func TestH7ASlowShardSealsManyKeptWritesThatComeAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{1200 * time.Millisecond, 2200 * time.Millisecond, 3200 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := withHistory(scenario(t, usualEpochs(oneShard)))
+			c.slowBatches(delay)
+			var writes []*write
+			for i := range 300 {
+				writes = append(writes, c.newWrite(fmt.Appendf(nil, "k0%d", i)))
+				c.submit(1, writes[i])
+			}
+			c.slowest(writes)
+		})
+	}
+}
+
 func TestH7AShardThatIsTooSlowForOneEpochSealsBothKinds(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{1200 * time.Millisecond, 1950 * time.Millisecond, 2200 * time.Millisecond, 3200 * time.Millisecond} {

@@ -1,14 +1,12 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -67,13 +65,9 @@ func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
 			for _, p := range c.sealers {
 				p.Disk.FreeBytes = func() uint64 { return uint64(test.sealerBytes) }
 			}
-			pause := c.interval / 2
-			if test.ends {
-				pause = c.interval / 25 // TestTheHoldEndsIfItFillsADiskInBursts has the longer one.
-			}
 			for range 20 {
 				c.put(keys(0, keyCount)...)
-				c.Run(pause)
+				c.Run(c.interval / 2)
 			}
 			c.checkHold(first, test.ends)
 		})
@@ -82,10 +76,10 @@ func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
 
 // Some measurements of the disk then come while a burst is accepted and not yet stored.
 func TestTheHoldEndsIfItFillsADiskInBursts(t *testing.T) {
-	for _, interval := range []time.Duration{time.Second, 2 * time.Second} {
-		t.Run(interval.String(), func(t *testing.T) {
-			l := checkpointing()
-			l.window, l.interval = 3, interval
+	for _, pause := range []time.Duration{80 * time.Millisecond, time.Second, 3 * time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			l := usualEpochs(checkpointing())
+			l.window = 3
 			c := &archived{cluster: scenario(t, l)}
 			first := c.beginHold()
 			c.seals(6)
@@ -94,13 +88,9 @@ func TestTheHoldEndsIfItFillsADiskInBursts(t *testing.T) {
 			disk.FreeBytes = func() uint64 { return uint64(sizeBytes - disk.Files.Bytes()) }
 			for range 20 {
 				c.put(keys(0, keyCount)...)
-				c.Run(c.interval / 2)
+				c.Run(pause)
 			}
-			var shown error
-			if c.directory().WindowStart <= first {
-				shown = errors.New("the hold goes on")
-			}
-			known.Bug(t, "bursts-hide-a-hold-that-fills-a-disk", shown)
+			c.checkHold(first, true)
 		})
 	}
 }
