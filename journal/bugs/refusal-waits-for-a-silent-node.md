@@ -30,6 +30,19 @@ Clients that had not written before nearly kept it, which is why the commands di
 So the last were refused after 26 s, and 20,000 under a kept prefix after 26 to 28 s. A write that first leaves for a shard which is saying `no_quorum` now keeps the deadline that it was made with, as a repeat does.
 Both then took 19 to 20.4 s on a busy machine. `TestABulkIsRefusedAsSoonAsOneWrite` has that, and `TestABulkThatKeptItsDeadlineIsSealedWhenTheQuorumReturns` the other side. The TypeScript publisher was not tried with such a bulk.
 
+**Three more, in TypeScript.** Its test failed on a machine whose load was five times its cores, once after 18.5 s and 11 beats, and once after 39.7 s.
+We blamed the budget for retries and the seals between beats. A trace of the attempts and statements showed other causes, and an idle registry has no such seals.
+The proof can first be had 16.5 s after these calls begin. The primary and one backup were paused or killed, on real nodes.
+
+| Cause | Fix | Before | After |
+|---|---|--:|--:|
+| A transaction's patience is renewed at its first failure. So it began a fourth handshake of 4 s with the paused primary, just before its patience ended | Once its deadline has passed, it makes no attempt at that primary that would outlast its patience. It still goes at once to another | 20.5 to 20.6 s, three runs | 17.1 s, two runs |
+| A statement that was asked for late was taken to show that the clock is ahead, so the next ones were asked for late too | That estimate falls at once, and rises slowly | The last came 0.6 to 0.7 s late | 0.02 s |
+| A program that was busy for a second took the live node's handshake for slow. So the paused one did not count as down, and each attempt got a deadline of two spans | Handshakes are timed by how long the program has waited | 56.5 s, one run with a stall of 1.2 s at each probe | 17.4 s |
+
+The same mistake refused writes as `no_root` or `unreachable` in a starved program. Now the seeds are asked before a statement counts as old, and a handshake, an inquiry or a search for a statement is late only once the program has waited for a second (`js/src/waiting.ts`).
+The Go client was not changed. A live node that itself takes over a second for a handshake still looks like a slow link to TypeScript.
+
 **What is left.** Beside those bulks, and with two of three nodes paused, the last of 1,000 transactions was refused after 26 to 30 s, in all four runs. Without the bulks, three runs stayed under 22 s.
 A refusal needs 16 to 18 s of beats, so a busy machine has little to spare. With all three members paused, on a machine whose load was twice its cores, four of Go's calls took 20.0 s or more: three up to 20.3 s, and one transaction 24.8 s.
 That one did not come back in 48 more, and its cause is not known.

@@ -170,7 +170,7 @@ export class Courier {
     const fetching = this.routes();
     const wasFresh = this.port.dates.now.fresh;
     const [routes] = await Promise.all([fetching, this.port.dates.refresh().catch(() => undefined)]);
-    if (wasFresh && !this.port.dates.now.fresh) await this.port.dates.refresh().catch(() => undefined);
+    if (wasFresh) await this.port.dates.areComing();
     const { now } = this.port.dates;
     if (!now.fresh) {
       for (const p of writes) [p.last, p.failedAt] = [NO_ROOT, undefined];

@@ -2,10 +2,12 @@
 
 /// <reference types="node" />
 import { setTimeout as sleep } from "node:timers/promises";
+import { onAbort } from "./abort.js";
 import { equal } from "./bytes.js";
 import type { Connection } from "./http.js";
 import { type Client, type Outcomes, type SealedStatement, StaleRootError } from "./index.js";
 import type { OfferedProof } from "./outcome.js";
+import { whenLate } from "./waiting.js";
 
 /** A span is for how long a signature is usually good. It has at least so many beats, and lasts this long, since beats are at most two seconds apart. */
 const LEAST_SPAN_BEATS = 4;
@@ -134,6 +136,12 @@ export class Dates {
     await (this.refreshing ??= this.seekFresh().finally(() => (this.refreshing = undefined)));
   }
 
+  /** Reports whether roots are coming, and asks the seeds unless that is known. */
+  async areComing(): Promise<boolean> {
+    if (!this.now.fresh) await this.refresh().catch(() => undefined);
+    return this.now.fresh;
+  }
+
   /** Asks for the next statement once that is due, and resolves when it has come or the search has failed. */
   follow(): Promise<void> {
     return (this.following ??= this.seekNext().catch(() => undefined).finally(() => (this.following = undefined)));
@@ -174,9 +182,17 @@ export class Dates {
       // A node that is cut off goes on serving its last, so others are asked too.
       if (epoch < minEpoch || !this.now.fresh) throw new Error("its newest statement is old");
     };
+    this.closed.throwIfAborted();
+    const over = new AbortController();
+    const end = () => {
+      over.abort(this.closed.reason);
+    };
+    const [cancel, unwatch] = [this.newest && whenLate(POLL_MS, end), onAbort(this.closed, end)];
     try {
-      await this.client.nodes.race(this.closed, ask, this.newest && POLL_MS);
+      await this.client.nodes.race(over.signal, ask);
     } finally {
+      cancel?.();
+      unwatch();
       this.askedAt = performance.now();
     }
   }

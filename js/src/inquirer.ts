@@ -11,6 +11,7 @@ import type { Nodes } from "./nodes.js";
 import { isFinal, type OutcomeQuestion } from "./outcome.js";
 import type { Routes } from "./primaries.js";
 import type { Ticket } from "./ticket.js";
+import { whenLate } from "./waiting.js";
 
 /** The cases are looked at after each change, but no sooner than the first, and at least as often as the second. */
 const [MIN_LOOK_GAP_MS, MAX_LOOK_GAP_MS] = [10, 250];
@@ -133,6 +134,12 @@ export class Inquirer {
 
   /** Asks for cases, under a statement that is no older than the moment's. */
   private async inquire(cases: Case[], then: Moment): Promise<void> {
+    // The statement may have grown old only because this program was busy, and then they need not be due.
+    if (!then.fresh && (await this.dates.areComing())) {
+      for (const c of cases) c.busy = false;
+      this.wake();
+      return;
+    }
     const routes = this.routes();
     let entries = cases.flatMap(({ ticket }) => Array.from({ length: ticket.keyCount }, (_, index): Entry => {
       const question = ticket.question(index);
@@ -144,7 +151,6 @@ export class Inquirer {
       const left = batches.map((batch) => this.ask(batch, then.epoch).then(() => batch.entries, () => batch.entries.filter(({ shard }) => shard !== batch.entries[0]?.shard)));
       entries = (await Promise.all(left)).flat();
     }
-    if (!then.fresh) await this.dates.refresh().catch(() => undefined);
     const [stopped, at] = [!then.fresh && !this.dates.now.fresh, performance.now()];
     for (const c of cases) {
       [c.asked, c.busy] = [then, false];
@@ -179,7 +185,7 @@ export class Inquirer {
     const end = () => {
       over.abort();
     };
-    const [timer, unwatch] = [setTimeout(end, INQUIRY_MS), onAbort(this.closed, end)];
+    const [cancel, unwatch] = [whenLate(INQUIRY_MS, end), onAbort(this.closed, end)];
     const [body, first] = [encode(batch), batch.entries[0] as Entry];
     const attempt = async (node: Connection) => {
       const shown = this.dates.open(await node.inquire(body, epoch));
@@ -190,7 +196,7 @@ export class Inquirer {
     try {
       await this.nodes.ask(over.signal, attempt, [], batch.holders);
     } finally {
-      clearTimeout(timer);
+      cancel();
       unwatch();
       this.turns.leave();
     }

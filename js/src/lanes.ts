@@ -180,9 +180,7 @@ export class Lanes<T extends Consignment> {
 
   /** The statement may have grown old only because this program was busy, so the seeds are asked before any write fails. */
   private async awaitRoot(lane: Lane): Promise<void> {
-    const { dates } = this.port;
-    await dates.refresh().catch(() => undefined);
-    if (!dates.now.fresh) report(excuse(empty(lane)).map((parcel) => [parcel, NO_ROOT]));
+    if (!(await this.port.dates.areComing())) report(excuse(empty(lane)).map((parcel) => [parcel, NO_ROOT]));
     this.schedule(lane);
   }
 

@@ -179,9 +179,9 @@ export class Nodes {
 
   /**
    * It is `ask` for a question that any node answers, and that may be put to several at once. It goes on to the next
-   * seed as soon as one fails or is slow, and gives up after limitMs.
+   * seed as soon as one fails or is slow.
    */
-  async race<T>(signal: AbortSignal, attempt: (node: Connection) => Promise<T>, limitMs = MAX_TIMEOUT_MS): Promise<T> {
+  async race<T>(signal: AbortSignal, attempt: (node: Connection) => Promise<T>): Promise<T> {
     const over = new AbortController();
     const end = () => {
       over.abort(signal.reason);
@@ -193,7 +193,7 @@ export class Nodes {
     const targets = this.options.front ? this.waysToFront() : this.bestFirst(this.seeds).map((url): Target => ({ url }));
     const queue = targets.map(({ url, front }) => new Connection(url, call, front));
     const [failures, asked]: [Failure[], Promise<T>[]] = [[], []];
-    const timers = [setTimeout(end, limitMs)];
+    const timers: ReturnType<typeof setTimeout>[] = [];
     try {
       const result = await new Promise<T>((resolve, reject) => {
         const askNext = () => {

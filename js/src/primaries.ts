@@ -22,6 +22,7 @@ import type { Guard } from "./reach.js";
 import { MAX_GROUP_WRITES, type Signer } from "./signing.js";
 import { PROBE_GAP_MS, Probes } from "./silence.js";
 import type { Verdict } from "./verdict.js";
+import { whenLate } from "./waiting.js";
 
 /** For each path, it runs from when a request has its connection, and outlasts the node's own wait for the seal. */
 const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000, appeals: 22_000 };
@@ -161,19 +162,17 @@ class ResettableAgent extends Agent {
   }
 
   private async open(options: RequestOptions, dial: AbortController): Promise<Duplex> {
-    let timer: NodeJS.Timeout | undefined;
+    let cancel: (() => void) | undefined;
     const socket = await connectTo(options, this.guard, () => {
-      timer = setTimeout(() => {
+      cancel = whenLate(HANDSHAKE_TIMEOUT_MS, () => {
         dial.abort(new NoHandshakeError(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`));
-      }, HANDSHAKE_TIMEOUT_MS).unref();
+      });
       return dial.signal;
     });
     const secure = super.createConnection({ ...options, socket } as RequestOptions) as Duplex;
     dial.signal.addEventListener("abort", () => secure.destroy(dial.signal.reason as Error));
     beneath.set(secure, socket);
-    return secure.once("secureConnect", () => {
-      clearTimeout(timer);
-    });
+    return secure.once("secureConnect", () => cancel?.());
   }
 }
 

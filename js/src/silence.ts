@@ -3,24 +3,10 @@
 // A paused or cut-off node takes a request on an open connection and says nothing, as a busy one does. But it
 // completes no new handshake. Nor might any node behind a slow link, so another must complete one quickly.
 
-import { performance } from "node:perf_hooks";
-import { setTimeout as sleep } from "node:timers/promises";
+import { QUICK_HANDSHAKE_MS, waitedMs, whenLate } from "./waiting.js";
 
-/** A link that carries a handshake in this time is not what keeps a node from answering. */
-const QUICK_HANDSHAKE_MS = 1000;
-const LEAST_PAUSE_MS = 10;
 /** Each node is asked for a handshake at most once in this time, however many requests wait for it. */
 export const PROBE_GAP_MS = 4000;
-
-/** A clock that runs only while this program waits. What it spends on its own work says nothing of the link. */
-const waitedMs = () => performance.nodeTiming.idleTime;
-
-/** Resolves once this program has waited for a quick handshake's time, or a handshake has had all of its own. */
-async function tooSlow(): Promise<false> {
-  const [quickUntil, until] = [waitedMs() + QUICK_HANDSHAKE_MS, performance.now() + PROBE_GAP_MS];
-  while (waitedMs() < quickUntil && performance.now() < until) await sleep(quickUntil - waitedMs() + LEAST_PAUSE_MS, undefined, { ref: false });
-  return false;
-}
 
 /** Has the latest handshake with each node. */
 export class Probes {
@@ -37,7 +23,7 @@ export class Probes {
   /** Reports whether one of these nodes completes a handshake quickly. */
   async reachesAny(urls: readonly string[]): Promise<boolean> {
     const quick = Promise.any(urls.map(async (url) => (await this.handshakeMs(url)) < QUICK_HANDSHAKE_MS || Promise.reject(new Error("slow"))));
-    return Promise.race([quick.catch(() => false), tooSlow()]);
+    return Promise.race([quick.catch(() => false), new Promise<false>((resolve) => whenLate(QUICK_HANDSHAKE_MS, resolve.bind(null, false)))]);
   }
 
   private handshakeMs(url: string): Promise<number> {

@@ -49,6 +49,8 @@ export async function servePrimary(t, treat) {
     const verdict = await treat({ ...writes[0], count: writes.length, writes }, response);
     if (verdict) response.end(frameOf(verdict, [...writes.keys()], writes));
   });
+  // By default it would close a connection after five idle seconds, which a node does not.
+  server.keepAliveTimeout = 60_000;
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
   return { server, url: `https://127.0.0.1:${server.address().port}` };
