@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -93,6 +95,26 @@ func TestTheHoldEndsIfItFillsADiskInBursts(t *testing.T) {
 			c.checkHold(first, true)
 		})
 	}
+}
+
+// The hold grows by about a quarter of what the disk loses.
+func TestOffbeatsDoNotEndAHoldBesideAFileThatGrows(t *testing.T) {
+	l := usualEpochs(checkpointing())
+	l.window = 3
+	c := &archived{cluster: scenario(t, l)}
+	first := c.beginHold()
+	c.seals(6)
+	start := c.epoch()
+	c.nodes[0].Disk.FreeBytes = func() uint64 { return 96<<20 + 1<<20 - (c.epoch()-start)*64<<10 }
+	for range 20 {
+		c.put(keys(0, keyCount)...)
+		c.Run(c.interval / 25)
+	}
+	var shown error
+	if c.directory().WindowStart > first {
+		shown = errors.New("the hold has ended")
+	}
+	known.Bug(t, "offbeats-end-a-hold-for-another-file", shown)
 }
 
 // The hold has more than the 32 MiB that a full node needs to take batches again.
