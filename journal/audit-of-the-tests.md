@@ -7,7 +7,7 @@ Where a limit, a load or a timing had changed, the reviewer put the old one back
 
 | Test | What had changed | With the old form |
 |---|---|---|
-| Three tests of damaged archives | They required less, or damaged less | They fail: [an open bug](bugs/twice-damaged-epoch-costs-sound-records.md) |
+| Three tests of damaged archives | They required less, or damaged less | They fail: [a bug, since fixed](bugs/twice-damaged-epoch-costs-sound-records.md) |
 | The tests of a lost manifest or table | Their volumes now had objects, which those of a release do not have at first | One flipped bit in a manifest cost all ten epochs. This is fixed |
 | `TestTheHoldEndsOnlyForRoomThatItHasTaken` | A shorter pause between bursts | One case failed. [That bug is fixed](bugs/bursts-hide-a-hold-that-fills-a-disk.md), and the test is restored |
 | `TestAFullLinkCarriesFewMultiproofs` | A link of 7 KiB a second, which is more plainly full than one of 8 | It fails: [an open bug](bugs/narrow-link-carries-unused-multiproofs.md) |

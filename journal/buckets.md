@@ -71,6 +71,24 @@ Before, that took one fault and cost some records. Now one fault costs nothing, 
 
 Nothing is deleted for failing its hash until its replacement has been read back. A proxy that damaged every reply would otherwise have had the archive empty its own bucket.
 
+## What is left of a damaged object
+
+One wrong bit made a whole object useless, and [sound records were refused](bugs/twice-damaged-epoch-costs-sound-records.md) if the index was damaged too.
+
+| Option | Outcome |
+|---|---|
+| Bring back the salvage of indexes | Not built. It is the code that objects were to replace |
+| Offer a damaged object as it is, since pullers check each page | Not built. A digest cannot say which record is wrong, so two copies of a page that each have a wrong record make no whole |
+| **Give each row a sum, and end a reply before one that fails** | Chosen. Pullers already go on at another source from where a reply ends. It adds 2 bytes to the 255 of a write |
+
+These remains are the last source, after sound objects and the index. Their refusals are ignored, so a wrong bit cannot make a shard pass for one that was never stored.
+
+Readers are served by a replay: the last epoch that the index has, and the objects since, for one page at a time, with the same checks against the signed root.
+That costs the bytes of all those objects, so it is refused beyond 32 MiB, which is twice the largest memtable, and a read begins no page after a second. It thus covers a damaged log.
+A large volume whose index does not open is served only as it is copied. Neither the replay nor the sums were timed.
+
+An object that is missing or cannot be decoded [still costs later epochs](bugs/lost-object-and-index-cost-later-epochs.md).
+
 ## Expiry
 
 A volume's objects go with it, once the bucket has a whole backup that is as new. That alone would have left a purged value in the bucket for a whole retention, since a volume expires only with its last epoch.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
@@ -75,6 +76,11 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(volume.Source) (wire.
 				return reply, nil
 			} else if failure == nil || failureOf(err).Code == wire.NotHeld {
 				failure = err
+			}
+		}
+		if errors.Is(failure, objects.ErrDamaged) {
+			if reply, err := answer(v.Remains()); err == nil {
+				return reply, nil
 			}
 		}
 		if f := failureOf(failure); f.Code == wire.NotHeld {
@@ -171,7 +177,7 @@ func (a *Archive) answerPages(source volume.Source, r *wire.PagesRequest) (wire.
 		if err := v.Fill(epoch, one); err != nil {
 			return nil, err
 		}
-		return a.list(&cut{SealedShard: one[0], epoch: epoch, volume: v})
+		return a.list(&cut{SealedShard: one[0], epoch: epoch, volume: v, store: v})
 	}
 	list, err := listAt(r.Cut.Epoch)
 	if err != nil {

@@ -20,6 +20,15 @@ type cut struct {
 	wire.SealedShard
 	epoch  uint64
 	volume *volume.Volume
+	store  epochStore
+}
+
+// An epochStore is a volume's index, or a replay of its objects.
+type epochStore interface {
+	volume.Source
+	List(epoch uint64, shard *wire.SealedShard) (*volume.List, error)
+	Page(epoch uint64, l *volume.List, i int) (*page.Page, error)
+	EachValue(epoch uint64, records []page.Record, yield func(value []byte) bool) error
 }
 
 type cutName struct {
@@ -95,7 +104,22 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 		return nil, a.failed(err, epoch, key)
 	}
 	defer permit.Leave()
-	layout, err := v.Layout(epoch)
+	c, err := a.cutFrom(v, v, epoch, key, wanted)
+	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code == httpwire.Unavailable && v.Damaged() {
+		if b := a.backups.last.Load(); b != nil && b.Trouble == wire.BucketSilent {
+			return nil, err // The reads of sound volumes would wait behind this one.
+		}
+		if replay, err := v.Replay(epoch); err == nil {
+			if c, err := a.cutFrom(v, replay, epoch, key, wanted); err == nil {
+				return c, nil
+			}
+		}
+	}
+	return c, err
+}
+
+func (a *Archive) cutFrom(v *volume.Volume, from epochStore, epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
+	layout, err := from.Layout(epoch)
 	if err != nil {
 		return nil, a.failed(err, epoch, key)
 	}
@@ -105,7 +129,7 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 	} else if i < 0 {
 		return nil, a.elsewhere(epoch, key, httpwire.NotHeld, "this archive does not keep that shard")
 	}
-	if lacks, err := v.Lacks(epoch, layout[i].Shard); err != nil {
+	if lacks, err := from.Lacks(epoch, layout[i].Shard); err != nil {
 		return nil, a.failed(err, epoch, key)
 	} else if lacks {
 		return nil, shardError{&layout[i], errLacked}
@@ -116,7 +140,7 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 		one[0].Lo, one[0].Hi = bytes.Clone(one[0].Lo), bytes.Clone(one[0].Hi) // Let go of the layout.
 		root, err := a.Root(epoch)
 		if err == nil {
-			err = v.Fill(epoch, one)
+			err = from.Fill(epoch, one)
 		}
 		if err != nil {
 			return nil, 0, err
@@ -124,7 +148,7 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 		if err := a.checkTops(root.Root, one); err != nil {
 			return nil, 0, v.Condemn(err)
 		}
-		return &cut{one[0], epoch, v}, int64(cutBytes + len(one[0].Lo) + len(one[0].Hi)), nil
+		return &cut{one[0], epoch, v, from}, int64(cutBytes + len(one[0].Lo) + len(one[0].Hi)), nil
 	})
 	return c, a.failed(err, epoch, key)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -23,7 +24,10 @@ type reader struct {
 	archive *Archive
 	cut     *cut
 	list    *volume.List
+	began   time.Time
 }
+
+var errReplayTooSlow = errors.New("the index is damaged, and the objects take too long to read")
 
 // asShard returns what is known of c without its list.
 func (c *cut) asShard() proving.Shard {
@@ -35,7 +39,7 @@ func (a *Archive) newReader(c *cut) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{c.asShard(), a, c, list}
+	r := &reader{c.asShard(), a, c, list, time.Now()}
 	r.shard.Source, r.shard.Values = r, list.Values
 	return r, nil
 }
@@ -50,7 +54,7 @@ type listName struct {
 // list returns a cut's page list, which Open checks.
 func (a *Archive) list(c *cut) (*volume.List, error) {
 	return a.lists.load(listName{c.volume, c.Shard, c.Data.Bytes()}, func() (*volume.List, int64, error) {
-		list, err := c.volume.List(c.epoch, &c.SealedShard)
+		list, err := c.store.List(c.epoch, &c.SealedShard)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -61,7 +65,10 @@ func (a *Archive) list(c *cut) (*volume.List, error) {
 func (r *reader) Slot(key []byte) uint32 { return r.list.PageInfo(r.list.Find(key)).Slot }
 
 func (r *reader) Records(key []byte) (*page.Page, error) {
-	return r.cut.volume.Page(r.cut.epoch, r.list, r.list.Find(key))
+	if _, replays := r.cut.store.(*volume.Replay); replays && time.Since(r.began) > batchTime {
+		return nil, errReplayTooSlow
+	}
+	return r.cut.store.Page(r.cut.epoch, r.list, r.list.Find(key))
 }
 
 func (r *reader) Page(key []byte) (*page.Page, page.Tree, error) {
@@ -75,7 +82,7 @@ func (r *reader) Page(key []byte) (*page.Page, page.Tree, error) {
 func (*reader) Expect([]page.Record) {}
 
 func (r *reader) EachValue(records []page.Record, yield func(value []byte) bool) error {
-	return r.cut.volume.EachValue(r.cut.epoch, records, yield)
+	return r.cut.store.EachValue(r.cut.epoch, records, yield)
 }
 
 // An opener opens one shard's slots.

@@ -1,6 +1,7 @@
 package archivist
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -35,7 +36,7 @@ func TestArchivesWhoseObjectsAreDamagedTooMendEachOther(t *testing.T) {
 	for _, m := range pair {
 		m.sealUntil("is mended, or has had its time", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 0 || r.Seen > patienceEpochs })
 	}
-	known.Bug(t, "twice-damaged-epoch-costs-sound-records", errors.Join(pair[0].prove(1), pair[1].prove(1)))
+	w.must(errors.Join(pair[0].prove(1), pair[1].prove(1)))
 }
 
 func TestALostTableAndObjectCostNoOtherShard(t *testing.T) {
@@ -45,7 +46,7 @@ func TestALostTableAndObjectCostNoOtherShard(t *testing.T) {
 	m.start().sealUntil("reports the damage", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 })
 	m.world.eventually("all that is left has been copied", func() bool { return m.prove(4) == nil })
 	_, err := m.Key(nil, 8, []byte("z"))
-	known.Bug(t, "twice-damaged-epoch-costs-sound-records", err)
+	m.world.must(err)
 }
 
 func TestAReaderGetsEveryPageFromTwoArchivesWithDamagedLogsAndObjects(t *testing.T) {
@@ -77,5 +78,68 @@ func TestAReaderGetsEveryPageFromTwoArchivesWithDamagedLogsAndObjects(t *testing
 	if got := listInTurns(pair, epochs); got != epochs*records {
 		shown = fmt.Errorf("got %d records, want %d", got, epochs*records)
 	}
-	known.Bug(t, "twice-damaged-epoch-costs-sound-records", shown)
+	w.must(shown)
+}
+
+func TestArchivesWhosePartsAreDamagedMendEachOther(t *testing.T) {
+	w := newWorld(t, readstest.Options{PageRecords: 512})
+	pair := []*member{w.joinKillable(), w.joinKillable()}
+	var writes []wire.Write
+	for i := range 150 { // Their first 4 MiB go to a part.
+		writes = append(writes, readstest.Put(fmt.Sprintf("a%03d", i), noise(i, 40_000)))
+	}
+	w.seal(writes...)
+	for i, m := range pair {
+		m.keeps(0, 1)
+		m.halt()
+		m.deleteIndexes()
+		m.rewriteObjects(flipIn(10 + i))
+	}
+	w.seal()
+	w.closeWindow()
+	for _, m := range pair {
+		m.start()
+	}
+	for _, m := range pair {
+		m.isMended()
+		m.proves(0, 1)
+	}
+}
+
+func TestAnArchiveAnswersFromItsObjectsBeforeItIsMended(t *testing.T) {
+	w := newWorld(t, readstest.Options{PageRecords: 4})
+	m := w.joinKillable()
+	w.sealRandom(10)
+	m.keeps(0, w.epoch())
+	m.halt() // These epochs go to a table.
+	m.start()
+	w.sealRandom(20)
+	last := w.epoch()
+	m.keeps(0, last)
+	m.kill()
+	w.closeWindow()
+	for _, lost := range []string{".log", ".sst"} {
+		m.delete(lost)
+		m.open().scrubVolume(t.Context(), m.library.All()[0])
+		if !m.library.All()[0].Damaged() {
+			t.Fatalf("without its %s the volume is not damaged", lost)
+		}
+		m.proves(0, last)
+		m.halt()
+	}
+}
+
+func TestALostTableAndAnObjectCutShortCostNoOtherShard(t *testing.T) {
+	m := newWorld(t, readstest.Options{}).inThreeTables(1, false)[0]
+	m.loseTable(5, tableFaults["missing"])
+	m.rewriteObjects(func(data []byte) []byte {
+		if bytes.Contains(data, []byte(noise(5, 32))) {
+			return data[:len(data)/2]
+		}
+		return data
+	})
+	m.start().sealUntil("has had its time", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 && r.Seen > 100 })
+	m.proves(0, 4)
+	_, err := m.Key(nil, 8, []byte("z"))
+	known.Bug(t, "lost-object-and-index-cost-later-epochs", err)
 }

@@ -13,4 +13,4 @@ Found by: a tester (a model)
 
 **Cost.** Some hundreds of seeks for each bad block of a page that no archive gives whole. The time was not measured.
 
-**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that. If both archives' objects are damaged too, [the bug is back](twice-damaged-epoch-costs-sound-records.md).
+**Since then** that code has gone. An index is [pulled again from its objects](../buckets.md#the-index-is-disposable), and the tests require that. If both archives' objects are damaged too, the bug [came back, and was fixed in the objects](twice-damaged-epoch-costs-sound-records.md).

@@ -1,10 +1,10 @@
 # An epoch that is damaged in an archive's index and in its object costs records that are sound
-State: open
+State: fixed
 Kind: lost data
 Found by: a reviewer (a model), in [an audit of the tests](../audit-of-the-tests.md)
 Test: `TestArchivesWhoseObjectsAreDamagedTooMendEachOther`, `TestALostTableAndObjectCostNoOtherShard`, `TestAReaderGetsEveryPageFromTwoArchivesWithDamagedLogsAndObjects`
 
-**How it shows.** Each case needs two faults in one epoch of one archive, after that epoch has left the nodes' window. No answer is wrong, and the damaged volume is reported and kept.
+**How it showed.** Each case needs two faults in one epoch of one archive, after that epoch has left the nodes' window. No answer is wrong, and the damaged volume is reported and kept.
 
 | Damage | Result |
 |---|---|
@@ -16,4 +16,4 @@ Before [archives had objects](../buckets.md#the-index-is-disposable), the damage
 
 **Cause.** An object that fails its hash is of no use at all, and later objects have only changes. The salvage of an index, and the piecing of a page from two archives' remnants, were deleted when objects came.
 
-**What a fix needs.** Either that salvage as a last resort, or objects that can be checked in pieces, so that one bit costs one page.
+**Fix.** [A damaged object gives its sound rows](../buckets.md#what-is-left-of-a-damaged-object), and readers are served from the objects while the index is copied. An object that is missing or cannot be decoded [is still an open bug](lost-object-and-index-cost-later-epochs.md).

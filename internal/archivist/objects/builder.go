@@ -60,7 +60,7 @@ func (b *Builder) AddRows(written []wire.Written) error {
 	if len(written) == 0 {
 		return nil
 	}
-	e, data := &b.epochs[len(b.epochs)-1], codec.Append(nil, &wire.Records{Written: written})
+	e, data := &b.epochs[len(b.epochs)-1], codec.Append(nil, rowsOf(written))
 	c := &e.Changes[len(e.Changes)-1]
 	c.Rows = append(c.Rows, Blob{From: append([]byte(nil), written[0].Key...), data: data})
 	return b.spill(len(data))

@@ -75,6 +75,8 @@ type name struct {
 	// lacking is the most shards that any epoch of a segment is without.
 	lacking uint32
 	hash    wire.Hash
+	// unchecked keeps what was read in spite of the hash apart from what passed it.
+	unchecked bool
 }
 
 func (n name) epochs() wire.Epochs { return wire.Epochs{First: n.first, End: n.last + 1} }
@@ -100,7 +102,7 @@ func parseName(folder, file string) (n name, ok bool) {
 	for i, digits := range strings.SplitN(label, "-", len(numbers)) {
 		numbers[i], _ = strconv.ParseUint(digits, 10, 63) // The comparison below refuses what fails here.
 	}
-	if n = (name{folder == partsFolder, numbers[0], numbers[1], uint32(numbers[2]), hash}); n.isPart {
+	if n = (name{folder == partsFolder, numbers[0], numbers[1], uint32(numbers[2]), hash, false}); n.isPart {
 		n.last, n.lacking = n.first, 0
 	}
 	return n, ok && n.label() == label && n.first <= n.last && n.last-n.first < maxSegmentEpochs

@@ -38,12 +38,16 @@ func (r *Run) covering(epoch uint64) (some []entry) {
 	return some
 }
 
-func (r *Run) readSegment(ctx context.Context, e entry) (epochs segment, _ error) {
-	path := r.path(e.String())
-	data, err := Read(ctx, r.shelf.stores[e.side], path)
+func (r *Run) readSegment(ctx context.Context, e entry) (segment, error) {
+	data, err := Read(ctx, r.shelf.stores[e.side], r.path(e.String()))
 	if err != nil {
 		return nil, err
 	}
+	return r.decodeSegment(e, data)
+}
+
+func (r *Run) decodeSegment(e entry, data []byte) (epochs segment, _ error) {
+	path := r.path(e.String())
 	if err := codec.Decode(data, &epochs); errors.Is(err, codec.ErrVersion) {
 		return nil, fmt.Errorf("%s: run the release that wrote it: %w", path, err)
 	} else if err != nil || len(epochs) == 0 || epochs[0].Number != e.first || epochs[len(epochs)-1].Number != e.last {
@@ -92,11 +96,14 @@ func (r *Run) Starts(last uint64) (starts []uint64) {
 
 // readPart asks the outbox first, since a part only ever goes from there to the bucket.
 func (r *Run) readPart(ctx context.Context, n name) (data []byte, err error) {
-	for _, store := range r.shelf.stores {
+	for s, store := range r.shelf.stores {
 		if store == nil {
 			continue
 		}
-		if data, err = Read(ctx, store, r.path(n.String())); err == nil {
+		if data, err = Read(ctx, store, r.path(n.String())); n.unchecked && errors.Is(err, ErrDamaged) {
+			data, err = r.readUnchecked(ctx, side(s), n)
+		}
+		if err == nil {
 			break
 		}
 	}
@@ -106,6 +113,7 @@ func (r *Run) readPart(ctx context.Context, n name) (data []byte, err error) {
 func (r *Run) decode(ctx context.Context, e *Epoch, b *Blob, into codec.Walker) error {
 	data := b.data
 	if n := e.partName(b); len(data) == 0 {
+		n.unchecked = e.unchecked
 		got, err := r.shelf.load(n, func() (l loaded, err error) {
 			l.part, err = r.readPart(ctx, n)
 			return l, err
@@ -132,12 +140,16 @@ func (r *Run) Pages(ctx context.Context, e *Epoch, c *Change) (*wire.PageEdits, 
 func (r *Run) EachRow(ctx context.Context, e *Epoch, c *Change, keys wire.KeyRange, yield func(*wire.Written) bool) error {
 	first := max(0, sort.Search(len(c.Rows), func(i int) bool { return bytes.Compare(c.Rows[i].From, keys.Lo) > 0 })-1)
 	for i := first; i < len(c.Rows) && (i == first || keys.Has(c.Rows[i].From)); i++ {
-		var rows wire.Records
+		var rows rows
 		if err := r.decode(ctx, e, &c.Rows[i], &rows); err != nil {
 			return err
 		}
 		for k := range rows.Written {
-			if w := &rows.Written[k]; keys.Has(w.Key) && !yield(w) {
+			if w := &rows.Written[k]; !keys.Has(w.Key) {
+				continue
+			} else if e.unchecked && !rows.seemsSound(k) {
+				return fmt.Errorf("a row of epoch %d of %s: %w", e.Number, r.path(""), ErrDamaged)
+			} else if !yield(w) {
 				return nil
 			}
 		}

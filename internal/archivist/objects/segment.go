@@ -52,6 +52,8 @@ type Epoch struct {
 	// Changes has the shards that are not as in the epoch before, and not lacked.
 	Changes []Change
 	table   []byte
+	// unchecked says that it comes from Remains.
+	unchecked bool
 }
 
 // Table returns the shards that overlap the archive's keys.
@@ -179,7 +181,7 @@ type Change struct {
 	Shard uint32
 	// Whole says that Rows has all its records. Otherwise it has the keys that were written since the epoch before.
 	Whole bool
-	// Pages is a wire.PageEdits, and each of Rows a wire.Records. Those ascend.
+	// Pages is a wire.PageEdits, and each of Rows some rows. Those ascend.
 	Pages Blob
 	Rows  []Blob
 }

@@ -24,7 +24,7 @@ type Source interface {
 // Sources returns what has v's epochs, the surest first. An object is either right or refused.
 func (v *Volume) Sources() []Source {
 	if v.Damaged() {
-		return []Source{Objects{v}, v}
+		return []Source{Objects{volume: v}, v}
 	}
 	return []Source{v}
 }
@@ -51,17 +51,34 @@ func (v *Volume) Reconcile() {
 }
 
 // Objects is the Source that needs no index. It has all of a shard only where that was copied, and else what one epoch changed.
-type Objects struct{ volume *Volume }
+type Objects struct {
+	volume    *Volume
+	unchecked bool
+}
+
+// Remains returns the Source of last resort, which also reads damaged objects. Neither its answers nor its refusals can be trusted.
+func (v *Volume) Remains() Objects { return Objects{v, true} }
+
+func (o Objects) epoch(number uint64) (*objects.Epoch, error) {
+	if o.unchecked {
+		return o.volume.run.Remains(o.ctx(), number)
+	}
+	epochs, err := o.volume.run.Epochs(o.ctx(), number)
+	if err != nil {
+		return nil, err
+	}
+	return &epochs[0], nil
+}
 
 func (o Objects) ctx() context.Context { return o.volume.library.ctx }
 
 func (o Objects) at(epoch uint64) (*objects.Epoch, objects.Table, error) {
-	epochs, err := o.volume.run.Epochs(o.ctx(), epoch)
+	e, err := o.epoch(epoch)
 	if err != nil {
 		return nil, nil, err
 	}
-	table, err := epochs[0].Table()
-	return &epochs[0], table, err
+	table, err := e.Table()
+	return e, table, err
 }
 
 // SignedRoot implements Source.
@@ -120,11 +137,11 @@ func errOnlyChanges(epoch uint64) error {
 
 // Pages answers a request for a page list.
 func (o Objects) Pages(r *wire.PagesRequest) (*wire.PageEdits, error) {
-	epochs, err := o.volume.run.Epochs(o.ctx(), r.Cut.Epoch)
+	e, err := o.epoch(r.Cut.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	e, pages := &epochs[0], new(wire.PageEdits)
+	pages := new(wire.PageEdits)
 	if c := e.Change(r.Shard); c != nil {
 		if pages, err = o.volume.run.Pages(o.ctx(), e, c); err != nil {
 			return nil, err
