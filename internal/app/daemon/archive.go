@@ -150,7 +150,7 @@ func archivesMetrics(state *ledger.State) []api.Metric {
 		d := state.Directory()
 		described := api.DescribeArchives(d)
 		for _, a := range described.Archives {
-			lag = max(lag, time.Duration(a.LagEpochs)*d.EpochInterval)
+			lag = max(lag, time.Duration(state.BeatsSince(d.Epoch-min(d.Epoch, a.LagEpochs)))*d.EpochInterval)
 			count, down, gaps = count+1, down+oneIf(!a.Up), gaps+float64(len(a.Gaps))
 			damaged, full = damaged+float64(a.DamagedVolumes), full+oneIf(a.DiskFull || a.OverBudget)
 			failing += oneIf(a.Backup.Trouble != "")
