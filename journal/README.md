@@ -3,16 +3,15 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (19)
 
 ### Lost data
 
-- [An epoch that is damaged in an archive's index and in its object costs records that are sound](bugs/twice-damaged-epoch-costs-sound-records.md)
+- [An epoch whose index and whole object are lost costs the later epochs of other shards](bugs/lost-object-and-index-cost-later-epochs.md)
 
 ### Broken promise
 
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
-- [Bursts of writes keep a small hold from ending before it has filled a disk](bugs/bursts-hide-a-hold-that-fills-a-disk.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
@@ -62,7 +61,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (685)
+## Bugs: fixed (688)
 
 ### Lost data
 
@@ -117,6 +116,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [A pinned shard that had left a short node ended the hold, and freed nothing](bugs/moved-pinned-shard-ends-the-hold.md)
 - [A sound table is deleted in place of a damaged one](bugs/new-table-is-deleted-with-a-wreck.md)
+- [With offbeats, a small hold could end though another file was what filled the disk](bugs/offbeats-end-a-hold-for-another-file.md)
 - [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
 - [`ready` let an archive go while another was still copying from it](bugs/one-budget-hides-anothers-copy.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
@@ -183,6 +183,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A member that reached the sealers but no peer was never replaced](bugs/stranded-member-counts-as-a-copy.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [TypeScript's `deleteRange` deleted another range if its caller reused a bound's buffer](bugs/ts-delete-range-keeps-callers-buffer.md)
+- [An epoch that is damaged in an archive's index and in its object costs records that are sound](bugs/twice-damaged-epoch-costs-sound-records.md)
 - [Two archives on one machine counted as two copies](bugs/two-archives-on-one-machine.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
@@ -463,6 +464,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
+- [Bursts of writes kept a small hold from ending before it had filled a disk](bugs/bursts-hide-a-hold-that-fills-a-disk.md)
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
 - [A contended key got two honest primaries banned, and the shard could then not leave the third](bugs/busy-key-bans-honest-primaries.md)
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
@@ -879,6 +881,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [How the clients get a proven outcome for each write](proven-writes.md)
 - [Publishers](publishers.md)
 - [A start that takes writes at once](quick-start.md)
+- [A node costs what it does](quiet-nodes.md)
 - [Rakes: memory for additions, and what else the curve gave](rakes.md)
 - [What is left of a read's cost](read-floor.md)
 - [One limit on reads](read-limits.md)

@@ -41,4 +41,4 @@ That of [the crowded write port](bugs/crowded-write-port-cuts-writes.md) was exp
 ## The scenarios with offbeats
 
 Nearly the whole simulation was run once with beats of 2 s in place of 1 s. Of 448 tests 15 failed, and none on a wrong answer. Most of those mix counts of epochs with counts of beats, or outlast an id's two minutes. Not all were traced.
-One showed [an open bug of the hold](bugs/offbeats-end-a-hold-for-another-file.md). Another is a lead: in `TestKeptWritesStarveNoSplit`, where a batch then takes 5 s to reach the backups, some kept writes were refused as `overloaded` in the last of their six attempts.
+One showed [a bug of the hold](bugs/offbeats-end-a-hold-for-another-file.md), which is fixed. Another is a lead: in `TestKeptWritesStarveNoSplit`, where a batch then takes 5 s to reach the backups, some kept writes were refused as `overloaded` in the last of their six attempts.

@@ -1,5 +1,7 @@
 package archiving
 
+import "github.com/shardroot/shardroot/internal/format/wire"
+
 // This file tells whether it is the hold that fills a disk. The figures are explained in journal/size-of-the-hold.md.
 
 const (
@@ -18,13 +20,18 @@ type gauge struct {
 	// Since the disk had freeBytes and the hold heldBytes, nothing else has taken most of the room, which is goneBytes.
 	freeBytes, heldBytes int64
 	goneBytes            int64
+	epochs               wire.Epochs // of the last measurement
 }
 
 // note takes each epoch's measurements.
-func (g *gauge) note(freeBytes, heldBytes int64) {
-	g.freeBytes = max(g.freeBytes, freeBytes)
-	if g.goneBytes = g.freeBytes - freeBytes; heldBytes-g.heldBytes < g.goneBytes/holdShare {
-		*g = gauge{freeBytes: freeBytes, heldBytes: heldBytes}
+//
+// A hold gains its epochs once in a beat, while a disk loses room all the time. So the gauge starts again only as the
+// hold gains some. From any later moment, a whole beat's growth would be compared with a part of that beat's loss.
+func (g *gauge) note(cost *wire.HoldCost) {
+	gained := cost.Epochs != g.epochs
+	g.epochs, g.freeBytes = cost.Epochs, max(g.freeBytes, cost.FreeBytes)
+	if g.goneBytes = g.freeBytes - cost.FreeBytes; gained && cost.DiskBytes-g.heldBytes < g.goneBytes/holdShare {
+		g.freeBytes, g.heldBytes, g.goneBytes = cost.FreeBytes, cost.DiskBytes, 0
 	}
 }
 

@@ -56,7 +56,7 @@ func (j *Judge) Hear(from wire.Peer, cost *wire.HoldCost) {
 		j.machines[from] = b
 	}
 	b.HoldCost = cost
-	b.gauge.note(cost.FreeBytes, cost.DiskBytes)
+	b.gauge.note(cost)
 }
 
 // Review is called before each regular seal.

@@ -52,6 +52,28 @@ func TestAHoldLeavesADiskHalfOfItsRoom(t *testing.T) {
 	}
 }
 
+// A disk loses 160 KiB in each beat, until it is at its limit. The hold's size wavers between the reports of one beat.
+func TestAHoldIsJudgedByWholeBeatsHoweverOftenItIsReported(t *testing.T) {
+	const beats, lostBytes = 30, 160 << 10
+	for _, reports := range []int64{1, 2, 4} {
+		for grownBytes, want := range map[int64]bool{lostBytes / 5: false, lostBytes * 3 / 10: false, lostBytes * 4 / 10: true, lostBytes: true} {
+			var j Judge
+			ends := false
+			for i := range beats*reports + 1 {
+				beat, marginBytes := i/reports, beats*lostBytes-i*lostBytes/reports
+				j.Hear(1, &wire.HoldCost{
+					Epochs:    wire.Epochs{First: held.First, End: held.End + uint64(beat)},
+					DiskBytes: beat*grownBytes + i%reports, FreeBytes: marginBytes + 96*mib, Margins: []int64{marginBytes},
+				})
+				ends = ends || j.Review(holding(), copies{}).EndFor == 1
+			}
+			if ends != want {
+				t.Errorf("with %d reports and %d bytes of growth in a beat, the hold ends: %v, want %v", reports, grownBytes, ends, want)
+			}
+		}
+	}
+}
+
 func TestTheHoldEndsOnlyIfThatHelpsAndNothingGentlerWould(t *testing.T) {
 	short := wire.HoldCost{Epochs: held, DiskBytes: 10 * mib, Margins: []int64{-10 * mib}}
 	with := func(change func(*wire.HoldCost)) wire.HoldCost {

@@ -1,14 +1,12 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -110,11 +108,7 @@ func TestOffbeatsDoNotEndAHoldBesideAFileThatGrows(t *testing.T) {
 		c.put(keys(0, keyCount)...)
 		c.Run(c.interval / 25)
 	}
-	var shown error
-	if c.directory().WindowStart > first {
-		shown = errors.New("the hold has ended")
-	}
-	known.Bug(t, "offbeats-end-a-hold-for-another-file", shown)
+	c.checkHold(first, false)
 }
 
 // The hold has more than the 32 MiB that a full node needs to take batches again.
