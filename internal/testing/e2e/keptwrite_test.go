@@ -75,7 +75,7 @@ func TestAWriteThatAPrimaryCalledRefusedIsNeverSealed(t *testing.T) {
 	ordered := make(chan error, 1)
 	go func() { ordered <- order(<-kept) }()
 	if got, err := publisher.Put(t.Context(), []byte("early"), []byte("1")); err != nil || got.Outcome != client.Sealed {
-		t.Errorf("a write that it ordered in time: got %+v and %v, want sealed", got, err)
+		t.Fatalf("a write that it ordered in time: got %+v and %v, want sealed", got, err)
 	}
 	Check(t, <-ordered)
 
