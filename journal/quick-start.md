@@ -49,7 +49,7 @@ One cause was in the scheduler. These were in the start.
 
 | Found | Change | By itself |
 |---|---|---|
-| First touches of the cache's memory took 9 to 16% of a node's CPU, now in the batches | Until its checks end, a node caches only pages that are missed again and again | Page faults fell from 9 to 4% of a start's CPU, in two unpaired runs on three nodes of 22 million records |
+| First touches of the cache's memory took 9 to 16% of a node's CPU, now in the batches | Until its checks end, a node caches only pages that are missed again and again | Page faults fell from 9 to 4% of a start's CPU, in two unpaired runs on three nodes of 22 million records. **We took it out again,** since [dense nodes then refused writes](where-the-time-goes.md#twelve-dense-nodes) |
 | Up to 15% derived terms for readers. The last seven to ten epochs before the cut had not been written, and only primaries saved terms | Large nodes write every epoch or two, and backups save theirs too. A full node's epoch then takes about 220 KB, and not 100 | 102 derivations after a cut, against 146 |
 | The replay of the WAL made a primary's first terms an amendment, which no backup could use until the sixteenth seal | A generation's first terms go whole | Most of one node's remaining derivations were then the first for a shard that it led |
 | A returning node first checked the shards that were to be handed back, and then had their readers and terms beside its other checks | It checks those last, and makes their terms only then | Not timed |

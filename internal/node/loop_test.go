@@ -16,7 +16,7 @@ import (
 var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|asides\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Do|Parallel)|service\.Publish\w*)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
-var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|EditEpoch|HasFailed|Stats|Asides|Lead|Ample|SetFrugal|Expect|ClearShelf|SpareEditBytes|GainBytes)$`)
+var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|EditEpoch|HasFailed|Stats|Asides|Lead|Ample|Expect|ClearShelf|SpareEditBytes|GainBytes)$`)
 
 // parts are the packages whose code runs on the node's loop, and may use the store or the Env.
 var parts = []string{

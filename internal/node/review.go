@@ -50,9 +50,7 @@ func (n *Node) review() {
 	n.peers.Review()
 	n.reads.PeersAgree(n.peers.Agree())
 	n.queue.Review()
-	starting := n.recovery.Starting()
-	n.store.SetFrugal(starting)
-	n.reads.SetStarting(starting && n.config.Gate != nil) // Simulated reads take no time.
+	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
 	n.links.Review()
 	n.aids.Review()
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2

@@ -106,10 +106,6 @@ func (s *Memory) SpareEditBytes() int64 { return s.cache.FullBytes / 2 }
 // OutsideBytes returns the memory that the store holds outside Go's heap.
 func (s *Memory) OutsideBytes() int64 { return s.cache.arena.HeldBytes() }
 
-// SetFrugal has the cache take only the pages that are missed again and again, and read none ahead. It is for a node that is starting,
-// since on a virtual machine the first touch of a page's memory costs twice as much as reading that page.
-func (s *Memory) SetFrugal(frugal bool) { s.cache.frugal.Store(frugal) }
-
 // Empty returns a shard's first version: one empty page, in slot 0.
 func (s *Memory) Empty(shard uint32, lo, hi []byte) *Version {
 	digest := page.Digest(s.params, shard, 0, &page.Page{Lo: lo, Hi: hi})

@@ -27,8 +27,7 @@ type pageCache struct {
 	arena         *arena.Arena
 	defragmenting sync.Mutex
 	aheadBytes    atomic.Int64 // that may yet be read ahead
-	frugal        atomic.Bool
-	ample         atomic.Bool // the pages of all shards fit, with a quarter of the limit to spare
+	ample         atomic.Bool  // the pages of all shards fit, with a quarter of the limit to spare
 	ebb
 	// misses counts by twos. slots is the length of all the shards' missedAt.
 	misses atomic.Uint32

@@ -15,7 +15,7 @@ const aheadBytes, mostAheadBytes = 8 << 20, 64 << 20
 // whether it did. It passes over each shard once. What it cannot read is left for others to find.
 func (s *Memory) readAhead() (some bool) {
 	c := &s.cache
-	if c.aheadBytes.Load() <= 0 || c.frugal.Load() || !c.hasRoomAt(favoured, int(c.LimitBytes.Load()/16)) {
+	if c.aheadBytes.Load() <= 0 || !c.hasRoomAt(favoured, int(c.LimitBytes.Load()/16)) {
 		return false
 	}
 	for _, b := range c.all() {

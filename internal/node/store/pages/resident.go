@@ -64,9 +64,6 @@ func (e *ebb) noteLimit(limitBytes, heldBytes int64) {
 
 // fillBytes returns up to where the cache takes any page that is read.
 func (s *pageCache) fillBytes() int64 {
-	if s.frugal.Load() {
-		return 0
-	}
 	if s.ebbCalls.Load() > 0 {
 		return min(s.ebbBytes.Load(), s.LimitBytes.Load())
 	}

@@ -22,29 +22,3 @@ func TestAShardIsNotReadAheadOfItsCheck(t *testing.T) {
 		t.Errorf("afterwards it has %d of its %d pages", b.Len(), v.SlotsUsed())
 	}
 }
-
-func TestAFrugalCacheReadsNothingAheadAndTakesFewPages(t *testing.T) {
-	d := newDenseStore(t)
-	s := openStore(t, d.fs, d.options)
-	s.SetFrugal(true)
-	v, _, err := s.Load(5)
-	check(t, err)
-	s.Lead(func(shard uint32) bool { return shard == 5 })
-	s.Squeeze(-1<<30, 0)
-	b := s.Cache(5)
-	if tidy(t, s); b.Len() > 0 {
-		t.Errorf("%d pages were read ahead", b.Len())
-	}
-	for i := range v.SlotsUsed() {
-		_, err := s.PageAt(v, i)
-		check(t, err)
-	}
-	if b.Len() > v.SlotsUsed()/4 {
-		t.Errorf("it took %d of %d pages that were read once", b.Len(), v.SlotsUsed())
-	}
-	s.SetFrugal(false)
-	s.Lead(func(shard uint32) bool { return shard == 5 })
-	if tidy(t, s); b.Len() != v.SlotsUsed() {
-		t.Errorf("afterwards it has %d of its %d pages", b.Len(), v.SlotsUsed())
-	}
-}
