@@ -44,7 +44,7 @@ This is `8a6c371e` with the timeline added.
 
 **What it says to do.**
 
-- **At the brief's rate the machines mostly wait, so their coordination must change.** They are idle for 43% of the time, and yet 9% of the writes are late. All of an epoch's last batches are computed in the 350 ms before the seal, and one that misses waits two more seconds.
+- **At 200,000 writes a second the machines mostly wait, so their coordination must change.** They are idle for 43% of the time, and yet 9% of the writes are late. All of an epoch's last batches are computed in the 350 ms before the seal, and one that misses waits two more seconds.
 - **The sealers take 0.3 to 0.5 s of every write.** We had 0.18 to 0.26 s from earlier runs. Each computes all top openings for 0.11 CPU-seconds before it sends a notice, and the leader checks reports for 0.24 an epoch. No smaller run shows that.
 - **Past that rate they are busy, so each must do less.** A write costs nine times its floor. Of a node's profile, batches are 17%, readers' openings 11%, the rest of reads 16%, the store 11%, peers 10% and the loop 9%.
 - **After a power cut, readers take the cores.** At 30 to 50 s after the start, reads had 44% of a node's CPU and checks 22%. At 120 s reads had 47%, a third of it to derive terms on replicas that had none, and checks and repairs had 5%.
@@ -60,3 +60,64 @@ These questions were written before the machines started.
 
 1. Can sealers of two cores seal 8,192 changing shards every second, and does a write that misses a seal then keep its limit? Twelve nodes have a twentieth of the shards, and cannot tell.
 2. What does the second seal cost the nodes, and do caches take 50,000 hot reads a second without making other shards late?
+
+This is `3814c05c`, on other machines of the same kind. Two starved load machines were stopped during the preload, so the registry had 2.8 billion records, and eight machines sent the load. Bare TCP handshakes were over 25 ms in 0.6% of tries.
+The limits are those above, but for a write: with a seal each second it waits 0.5 s in the median, and 1 s at worst.
+
+| Phase | Took | Half, 90% and the last of the machines | Computing, sending, disk, stolen, idle | Why the last were last |
+|---|--:|---|---|---|
+| Preloading | 510 to 602 s for six load machines, and over 770 for four | | 31, 29, 1, 10, 29% in the first 500 s | The two slowest load machines lost 25 and 31% of their time |
+| An epoch at 226,800 offered: the last batch is closed | | 497, 391, 113 ms before the seal | 26, 26, 1, 9, 38% | |
+| It is durable | | 490, 384, 105 ms before | | |
+| It is computed | | 443, 296, 43 ms before | | |
+| The backups are ready | | 236, 70, 6 ms before | | 0.8% of the batches missed, half of them on a tenth of the machines. The worst two had 37% stolen |
+| The notice has come | | **266, 439, 504 ms after** | | The sealers, as before |
+| The epoch is readable | | 320, 486, 698 ms after | | |
+| A write, typical and slowest 1% | 1.7 and 2.4 s; **0.19% late**, of 210,800 sealed a second | | | |
+| A read, the same | 6.3 and 133 ms; **17% late** | | | Not found. Three of the load machines lost 16 to 25% of their time |
+| CPU for each write | 387 us in the nodes, 610 on their machines | | | |
+| With a hot shard at 50,000 reads a second | **84% of the hot reads refused, with no end in 90 s.** Other writes: 1 to 2.5% late | | 29, 30, 1, 9, 31% | See below |
+| A power cut everywhere: 95% of a node's replicas serve | **Limits not back in 150 s.** Three copies after 180 s, when the load had ended | 73 s, 135 s, and not in 140 s | 41, 41, 1, 14, 3% | |
+
+1. **Two cores seal 8,192 shards each second,** and acknowledgements keep their limit, where 8.6% were late. A write costs 8% more, in unpaired runs. Reads are later than before.
+2. **Caches fail at this size, where mirrors served the load.** The hot keys lay in three shards, and each got 47 caches at once. They served 3,000 to 19,000 reads a second, and most of the hot shards' writes were late or refused.
+   Twelve nodes could not show that. We suspect that the members cannot feed so many caches on one core, but have no profile of them. [The bug](bugs/hot-shard-starts-cold.md) is open.
+3. Once the recorder's few transactions began, seals came 2 s apart, and 7 to 14% of all writes were late. `3a87c8f9` has since ended that.
+
+The recorded history had 6,431 sealed writes and no violation. Six of the eight load machines and all those of the hot shard had finished judging, and found no wrong answer.
+
+## Twelve dense nodes
+
+The question was whether the limits return within 90 s of a power cut, with reads and a hot shard. They had 150 million records, 11,340 offered writes a second, and 2,500 hot reads with 600 hot writes. Each row is one run.
+The first had machines of its own. The others shared a second set, on which a write cost about 1.4 times as much, while the full size ran on the same hosts. Their load machines lost 16 to 35% of their time, so their late reads say little.
+
+| Build | Without a fault | One node is off for 60 s | A power cut everywhere |
+|---|---|---|---|
+| `b7f4deb5` and a few later commits, with the recorder | No late write, p99 1.85 s; 0.1% late reads, and 2 to 7% of hot ones | Up to 7% of writes late, none refused. Three copies 40 s after its return | All writes taken after about 45 s, a third of them late. Checks got 10% of the CPU. Limits not back after 150 s |
+| `3814c05c` | No late write, p99 1.9 s | Before it had recovered from the cut: up to 38% late and 14% refused. Three copies after about 40 s | Writes refused until about 135 s |
+| `a2afa395`, with the recorder | **From 56 s after a restart: 53 to 73% late, and a quarter refused** | It came in that state. Three copies after 40 s | Still 9% late and 2% refused after 190 s |
+| The same, but the cache fills during the checks | From 66 s after a restart: 2.5% late, 0.3% refused | | |
+| The first build again, on these machines | The same: 0.4% late, none refused. The nodes took 5.8 cores, and 5.2 in the row above | | |
+
+**The target is missed.** The second and third builds kept the cache nearly empty until their checks had ended, to spare first touches of memory. The last two rows point to that as the cause of the refusals, so we took it out.
+Those were single runs, minutes apart on changing hosts, and no power cut has been timed since. After the first build's cut a machine was destroyed, and its shards had three copies after about 150 s. Four histories had no violation, and `bench` found no wrong answer in the first three rows.
+
+## 3,000 nodes
+
+The questions were whether sleeping shards and bounded generations hold on 100 machines of two cores with 30 nodes each, and whether any rate keeps the limits there. Each row is one run, with rounds of 40 s.
+
+| Build | An idle node, ms a second | Late writes at 10,000, 20,000 and 40,000 a second | Late reads | Nodes' cores | Writes in time after a power cut at 20,000 |
+|---|--:|--:|--:|--:|--:|
+| The release, from an earlier run | 8.2 | 2.2, 1.9, 4.7% | 11, 10, 11% | 46, 50, 57 | Never |
+| `b7f4deb5` | 3.0 | 0.1, 0.1, 5.4% | 16, 24, 49% | 45, 59, 67 | About 50 s |
+| With light nodes' rounds spread over the second | 3.0 | 0.1, 0.4, 3.5% | 14, 14, 38% | 42, 52, 72 | About 70 s |
+
+**No rate keeps the limit on reads.** The first of these runs had load machines of two cores. The second had four, but three of its eight lost 29 to 50% of their time. On the other five, 4 to 5%, 8 to 9% and 16 to 18% of the reads were late.
+A seal each second doubles these nodes' batches, and takes back what sleeping saved. No finished round had a wrong answer, and the first run's history had no violation.
+
+## What stands in the way
+
+- **Reads' tail,** at every size. Half-idle machines have something waiting for their core half of the time, and a fifth of each core goes to tunnels and the kernel.
+- **The sealers' 0.3 to 0.5 s,** which is now up to half of an epoch.
+- **A start's checks** need 15 CPU-seconds of a node that gets under 60% of its core, and shares that with a load of 30 to 45%.
+- **Without AVX-512 the opening key takes about nine times as long:** 403 slices in 210 s on eight cores. We gave those machines back.

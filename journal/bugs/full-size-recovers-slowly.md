@@ -18,5 +18,7 @@ the sealers kept their leader and nothing was lost. But the slowest write took 2
 
 **Checks and batches now have a share** that reads cannot take, from [one scheduler](../scheduler.md).
 
-**The failovers are now bounded** by [one rule](../succession.md), in format 5. `TestFailoversDoNotFeedThemselves` shows their storm in a simulation of 12 nodes, and fails without the rule. The full size has not been run since, so the bug stays open.
+**The failovers are now bounded** by [one rule](../succession.md), in format 5. `TestFailoversDoNotFeedThemselves` shows their storm in a simulation of 12 nodes, and fails without the rule.
 `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+
+**It has now been run again,** [at the full size and on twelve dense nodes](../where-the-time-goes.md). Copies return sooner, but the limits were not back after 150 s in any run.

@@ -27,3 +27,6 @@ and one lock. At 100,000 proofs a second on six cores, nine runs now had a p99 o
 
 **What is left.** At 150,000 a second, or over ten epochs, `bench` still lost 30,000 to 96,000 reads at the start. A crowd of 200 clients was late for 7 s, since every cache then fetches every page, and
 [on short cores it stayed late](../caches.md#what-stands-in-the-way). Reads are also late after a failover. `TestKnownOneLoadMakesNoOtherLate` has a flood, on six nodes, where it may not show.
+
+**At the full size it does not end.** [With 47 caches for each of three hot shards](../where-the-time-goes.md#after-them), 84% of 50,000 reads a second were refused for the 90 s that we watched, and most hot writes were late.
+Mirrors had served that load after 10 to 20 s, so this is a regression. The cause is not found.
