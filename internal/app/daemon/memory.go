@@ -21,6 +21,8 @@ const (
 	// a few MiB more, by which the runtime stays under its limit. That is soft, and is passed by up to one part in overshootShare.
 	programBytes   = 28 << 20
 	overshootShare = 16
+	// libraryBytes is for the rest of the program's pages, which are 38 MiB in all with the client of buckets. It comes out of the room for garbage.
+	libraryBytes = 8 << 20
 	// Caches give way to keep one part in garbageShare of that limit for garbage, since the collector
 	// runs each time that fills. Writes give way to keep one in minGarbageShare, or minGarbageBytes.
 	// With less, the collector runs all the time and then gives up the limit.
@@ -46,7 +48,7 @@ const (
 
 // runtimeBytes is the part of the budget that the program may allocate.
 func (r Resources) runtimeBytes() int64 {
-	return r.MemoryBytes - programBytes - r.MemoryBytes/overshootShare
+	return r.MemoryBytes - programBytes - libraryBytes - r.MemoryBytes/overshootShare
 }
 
 // liveBytes is the part of the budget for caches and queues. The rest is room for garbage.
