@@ -86,6 +86,9 @@ func TestTheStatementOutlivesEverySealerAndARestart(t *testing.T) {
 	c := Start(t, withArchives(1))
 	var archive string
 	awaitArchives(t, c, func(_ uint64, archives []client.Archive) bool {
+		if len(archives) == 0 {
+			return false
+		}
 		archive = archives[0].URL
 		return true
 	})
