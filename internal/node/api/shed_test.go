@@ -4,43 +4,14 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/api"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
-
-// overspend has reads charged for far more than their share beside a starved batch, until stop is called.
-func overspend(jobs *sched.Scheduler) (stop func()) {
-	end, stopped := jobs.Starve(machine.Batch), make(chan struct{})
-	var spender sync.WaitGroup
-	spender.Go(func() {
-		for {
-			select {
-			case <-stopped:
-				return
-			default:
-				jobs.Gate().Charge(1, time.Millisecond)
-				jobs.Gate().Holding()
-			}
-		}
-	})
-	for jobs.Gate().Delay() < 500*time.Millisecond {
-		time.Sleep(time.Millisecond)
-	}
-	return func() {
-		close(stopped)
-		spender.Wait()
-		for end(); jobs.Gate().Holding(); {
-			time.Sleep(time.Millisecond)
-		}
-	}
-}
 
 func TestReadsBeyondTheirShareAreRefusedUnreadWithATimeToComeBack(t *testing.T) {
 	jobs := sched.New(1, 0)
@@ -49,7 +20,7 @@ func TestReadsBeyondTheirShareAreRefusedUnreadWithATimeToComeBack(t *testing.T) 
 		return s.do(http.DefaultClient, http.MethodGet, s.public[0].URL+target, nil, fields...)
 	}
 	const key = "/v1/key?format=bin&key=a/1"
-	stop, before := overspend(jobs), s.Nodes[0].Reads.Counts().Proofs
+	end, before := jobs.Overspend(), s.Nodes[0].Reads.Counts().Proofs
 	for _, got := range []reply{get(key), get(key, "Connection", "close"), get("/v1/range?format=bin"), get("/v1/key?nonsense")} {
 		var refusal httpwire.Error
 		check(t, json.Unmarshal(got.body, &refusal))
@@ -67,7 +38,10 @@ func TestReadsBeyondTheirShareAreRefusedUnreadWithATimeToComeBack(t *testing.T) 
 			t.Errorf("%s, which publishers and operators need, got %d", target, got.status)
 		}
 	}
-	if stop(); get(key).status != http.StatusOK {
+	for end(); jobs.Gate().Holding(); {
+		time.Sleep(time.Millisecond)
+	}
+	if get(key).status != http.StatusOK {
 		t.Error("reads are refused though the batch has ended")
 	}
 }

@@ -62,7 +62,7 @@ type account struct {
 }
 
 func (g *Gate) open(s *Scheduler, slack time.Duration) {
-	g.s, g.slack = s, slack
+	g.s, g.slack, g.processCPU = s, slack, s.processCPU()
 	g.openUntil.Store(int64(Never))
 }
 
@@ -74,6 +74,21 @@ func (s *Scheduler) Starve(class machine.Class) (end func()) {
 		s.turns.lag = maxLag
 	})
 	return func() { s.change(func(now time.Duration) { s.turns.End(t, now) }) }
+}
+
+// Overspend is for tests. It has reads owe all that they can beside a starved batch, and stops the clock until end is called.
+func (s *Scheduler) Overspend() (end func()) {
+	fed := s.Starve(machine.Batch)
+	s.change(func(now time.Duration) {
+		s.stoppedAt.Store(int64(max(now, 1)))
+		s.gate.look(now)
+		s.gate.Charge(1, time.Hour)
+		s.gate.look(now)
+	})
+	return func() {
+		s.stoppedAt.Store(0)
+		fed()
+	}
 }
 
 // A Watch times some work of reads, on one goroutine. While they are held back it keeps that on its thread, and counts CPU time,

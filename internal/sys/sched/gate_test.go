@@ -2,6 +2,7 @@ package sched
 
 import (
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
 // A flood is some readers who obey refusals, beside jobs that are behind.
@@ -27,7 +29,7 @@ func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Dur
 		var charged, refusals atomic.Int64
 		var mu sync.Mutex
 		s := New(f.cores, slack)
-		s.processCPU = func() time.Duration { return scale(s.now(), f.got) }
+		s.processCPU, s.gate.processCPU = func() time.Duration { return scale(s.now(), f.got) }, 0
 		for range f.jobs {
 			s.Starve(f.class)
 		}
@@ -89,7 +91,7 @@ func TestAFloodOfLowPriorityDelaysNoOtherRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, length = 200 * time.Microsecond, 5 * time.Second
 		s := New(1, 0)
-		s.processCPU = s.now
+		s.processCPU, s.gate.processCPU = s.now, 0
 		s.Starve(machine.Batch)
 		time.Sleep(time.Minute)
 		g, end := s.Gate(), s.now()+length
@@ -128,6 +130,22 @@ func TestReadsAreCrowdedWhenTheyFillTheCores(t *testing.T) {
 			if held, crowded := g.Crowded(); held || crowded != (charged == 2*time.Second) {
 				t.Errorf("after %v of a second, held is %v and crowded %v", charged, held, crowded)
 			}
+		}
+	})
+}
+
+func TestCPUThatTheProcessUsedBeforeIsNoShareOfReads(t *testing.T) {
+	for began := priority.ProcessCPU(); priority.ProcessCPU()-began < 4*weighGap; {
+		runtime.Gosched()
+	}
+	before := priority.ProcessCPU()
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1, 0)
+		s.processCPU = func() time.Duration { return before }
+		s.Starve(machine.Batch)
+		time.Sleep(weighGap)
+		if s.Gate().Holding(); s.gate.got > 0 {
+			t.Errorf("a process that has done nothing since is taken to get %.1f cores", s.gate.got)
 		}
 	})
 }

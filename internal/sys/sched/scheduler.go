@@ -23,6 +23,7 @@ const (
 type Scheduler struct {
 	cores           int
 	started         time.Time
+	stoppedAt       atomic.Int64 // zero, but in tests
 	yielding, plain *priority.Pool
 	gate            Gate
 	processCPU      func() time.Duration
@@ -73,7 +74,12 @@ func (s *Scheduler) Stats() (cpu [machine.Classes]time.Duration, lag time.Durati
 	return cpu, lag
 }
 
-func (s *Scheduler) now() time.Duration { return time.Since(s.started) }
+func (s *Scheduler) now() time.Duration {
+	if at := s.stoppedAt.Load(); at != 0 {
+		return time.Duration(at)
+	}
+	return time.Since(s.started)
+}
 
 // Go runs work in a turn of its class.
 func (s *Scheduler) Go(class machine.Class, work func()) {
