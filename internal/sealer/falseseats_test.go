@@ -147,7 +147,7 @@ func TestARetiredSealerMisleadsNoSealerThatHearsOnlyItAndTheNodes(t *testing.T) 
 	w.seals(3)
 }
 
-// seatUnbeknownTo stops all sealers as soon as the leader has welcomed a successor. The third has the handover, and does not know it to be kept.
+// seatUnbeknownTo stops all sealers as soon as the leader has welcomed a successor. The third has the reseating, and does not know it to be kept.
 func (w *world) seatUnbeknownTo(third, retired, leader *process) *process {
 	w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
 		if c, ok := m.(*wire.Consensus); ok && to == third.ID {
@@ -160,7 +160,7 @@ func (w *world) seatUnbeknownTo(third, retired, leader *process) *process {
 	retired.kill()
 	successor := w.seatSuccessor(retired, leader)
 	if leader.kill(); third.Seats.Introduction() != nil {
-		w.Fatal("the third sealer has applied the handover")
+		w.Fatal("the third sealer has applied the reseating")
 	}
 	third.kill()
 	w.run(interval)

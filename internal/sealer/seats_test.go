@@ -15,7 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-var seatSeeds = flag.Uint64("seat-seeds", 6, "how many seeds the tests of missed handovers run")
+var seatSeeds = flag.Uint64("seat-seeds", 6, "how many seeds the tests of missed reseatings run")
 
 func eachSeatSeed(t *testing.T, test func(w *world)) {
 	t.Parallel()
@@ -90,9 +90,9 @@ func (w *world) elect(p *process, others ...*process) {
 	}
 }
 
-// missHandover cuts two sealers off, and falsely calls one of them off. It gives the seat of the other to a successor that comes
+// missReseating cuts two sealers off, and falsely calls one of them off. It gives the seat of the other to a successor that comes
 // to lead, and lets the first return. As in the transport, that one takes the retired sealer for the seat's holder until it learns better.
-func (w *world) missHandover(meanwhile func(retired *process)) {
+func (w *world) missReseating(meanwhile func(retired *process)) {
 	order := w.Rand.Perm(5)
 	old, mate := w.sealers[order[0]], w.sealers[order[1]]
 	rest := []*process{w.sealers[order[2]], w.sealers[order[3]], w.sealers[order[4]]}
@@ -127,13 +127,13 @@ func (w *world) missHandover(meanwhile func(retired *process)) {
 	}
 }
 
-func TestASealerThatMissedAHandoverFollowsTheSuccessor(t *testing.T) {
-	eachSeatSeed(t, func(w *world) { w.missHandover((*process).kill) })
+func TestASealerThatMissedAReseatingFollowsTheSuccessor(t *testing.T) {
+	eachSeatSeed(t, func(w *world) { w.missReseating((*process).kill) })
 }
 
 func TestARetiredSealerDoesNotEndItsSuccessor(t *testing.T) {
 	eachSeatSeed(t, func(w *world) {
-		w.missHandover(func(retired *process) {
+		w.missReseating(func(retired *process) {
 			for range w.Rand.IntN(6) { // Its boots may outrank the successor's.
 				retired.kill()
 				retired.start()

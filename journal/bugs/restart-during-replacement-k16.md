@@ -6,7 +6,7 @@ Test: `TestTwoSealersRestartInTurnBesideADeadMachine`, `TestRandomDeathsLoseNoth
 
 **How it showed.** With one sealer dead, another restarted during the `join`. Both `join` commands failed, and no root came.
 
-**Cause.** A sealer of three needed both others' answers, and the dead seat can answer only after the handover. To the sealer that kept running, a peer that restarts looks the same as one
+**Cause.** A sealer of three needed both others' answers, and the dead seat can answer only after the reseating. To the sealer that kept running, a peer that restarts looks the same as one
 that had committed more with the silent third, and has come back with an old disk.
 
 **Fix.** The two that are left rule that out beforehand (`consensus/ended.go`, `sealer/deadsealer.go`).
@@ -20,7 +20,7 @@ Safety does not rest on the third being dead. The evidence only decides when it 
 Being indispensable is kept in memory, so a copy of a disk cannot claim it. A sealer that has lost its log still needs both answers.
 
 **Earlier attempts.** Recording the dead sealer as away had been rejected for what it costs when a partition moves, and doing so only for a replacement because an invitation does not prove a death.
-But it need not. Letting the nodes stand in is not safe: they keep only roots, and a pin, a revocation or a handover may have followed the last.
+But it need not. Letting the nodes stand in is not safe: they keep only roots, and a pin, a revocation or a reseating may have followed the last.
 
 **Tests.** `TestTwoSealersRestartInTurnBesideADeadThird`, `TestRandomDeathsLoseNothing` and the others of `sealer/deadsealer_test.go`; on real processes
 `TestTwoSealersRestartInTurnBesideAKilledMachine`. The tester's script passes unchanged, and its first `join` succeeds.

@@ -16,7 +16,7 @@ So a sealer hears of a successor's boot only once it refuses the retired one, wh
 
 The change only drops messages, which raft and R14 must bear anyway. No rule of votes, boots or signatures is touched, so it cannot give an epoch a second root.
 
-The first version did so whenever the tenures differed, and 3 of 300 seeded handovers with a power cut stalled. The leader lost power when it alone knew of the commit. The retired
+The first version did so whenever the tenures differed, and 3 of 300 seeded reseatings with a power cut stalled. The leader lost power when it alone knew of the commit. The retired
 sealer had been told and had gone, so the third could commit nothing, and nobody welcomed the newcomer. Hence the seats now spread only once the successor has a boot.
 
 Ordering boots by tenure was the other way. A tenure also rises with a new address, so a sealer on an old folder could then not outrank its own earlier boot. Sending the whole seats with each heartbeat would cost about a hundred bytes for each.

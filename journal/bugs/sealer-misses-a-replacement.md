@@ -12,6 +12,6 @@ votes. The leader's introduction is refused by any process that has heard of an 
 **Fix.** Any message of the log from a sealer that has missed a successor is [answered with the seats](retired-sealer-ends-its-successor.md), a request for votes too. And every process now believes
 an introduction [by the chain that it knows](retired-sealer-captures-first-folder.md), which reaches one that has missed the replacement of all that it knew.
 
-**Test.** `TestASealerThatMissedAHandoverFollowsTheSuccessor`, `TestOnlyAPresentSealerIntroducesTheOthers`.
+**Test.** `TestASealerThatMissedAReseatingFollowsTheSuccessor`, `TestOnlyAPresentSealerIntroducesTheOthers`.
 
 **Cost.** None beyond those two fixes'.

@@ -13,9 +13,9 @@ and the newcomer cannot run without the certificate. `join` allows for a missing
 **Fix** (`sealer/admin/join.go`). A starting sealer welcomes whoever proves that it has the key of a seat, by its record of the seats. That same record makes it wait for the newcomer.
 It cannot check the invitation's secret without its ledger, so the key stands for it. All others are still told that it is starting.
 
-Admission and the roll call are unchanged. A recorded handover was committed, so the newcomer gets what it could have had just before the stop, and no new history is possible.
+Admission and the roll call are unchanged. A recorded reseating was committed, so the newcomer gets what it could have had just before the stop, and no new history is possible.
 
-**Options.** Not waiting for the newcomer is unsafe, since nobody can tell that it has never run. The log on the disk may not know that the handover was committed.
+**Options.** Not waiting for the newcomer is unsafe, since nobody can tell that it has never run. The log on the disk may not know that the reseating was committed.
 
 **Tests.** `TestAStartingSealerWelcomesOnlyTheHolderOfASeat`, and on real processes `TestAnUnfinishedJoinIsFinishedAfterAFullStop`.
 

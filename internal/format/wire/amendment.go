@@ -25,7 +25,7 @@ type Amendment struct {
 	Invite  *Invite
 	Join    *Join
 	Parting *Parting   // from the sealer that is being replaced
-	Consent *Signature // a sealer's, to the handover under way
+	Consent *Signature // a sealer's, to the reseating under way
 	// Unsigned has publishers' certificates, in DER, whose writes are to need no
 	// signature. Any primary can then forge those writes, until they are revoked.
 	Unsigned [][]byte

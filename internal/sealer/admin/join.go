@@ -23,8 +23,8 @@ import (
 // for the key that the ledger names, so signing one decides nothing.
 
 const (
-	// handoverPoll is how often a joining sealer's seat is looked at.
-	handoverPoll = 20 * time.Millisecond
+	// reseatingPoll is how often a joining sealer's seat is looked at.
+	reseatingPoll = 20 * time.Millisecond
 	// partingsWait is how long one visit waits for the staying sealers, which may first have to elect a leader.
 	partingsWait = 5 * time.Second
 	// A sealer whose clock is further out than maxClockError would misdate a
@@ -60,8 +60,8 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	if state, err = d.awaitPartings(ctx, state, join); err != nil {
 		return nil, err
 	}
-	for ; state.Handover != nil && ctx.Err() == nil; state = d.Sealer.State() {
-		time.Sleep(handoverPoll)
+	for ; state.Reseating != nil && ctx.Err() == nil; state = d.Sealer.State() {
+		time.Sleep(reseatingPoll)
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (d *Desk) awaitPartings(ctx context.Context, state *ledger.State, join *wir
 		}
 	}
 	for deadline := time.Now().Add(partingsWait); waits(); state = d.Sealer.State() {
-		if !wait.For(ctx, handoverPoll) || time.Now().After(deadline) {
+		if !wait.For(ctx, reseatingPoll) || time.Now().After(deadline) {
 			return nil, wire.Failf(wire.Unavailable, "the replacement of %v has begun, and waits for %s or for the keepers: start any that is down, and repeat this "+
 				"command; name a sealer that is off with --without", state.Retirement.To.ID, wire.Names(state.Retirement.Awaited))
 		}

@@ -21,7 +21,7 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// consentInterval is how often a sealer repeats its consent to a handover, and then its signature of the seats.
+// consentInterval is how often a sealer repeats its consent to a reseating, and then its signature of the seats.
 const consentInterval = 100 * time.Millisecond
 
 // ErrRetired ends a sealer whose seat another machine has taken.
@@ -144,9 +144,9 @@ func (f *Follower) CheckLog() error {
 	return nil
 }
 
-// Consent returns this sealer's signature of the handover that the log has committed, for the leader, or nil if none is due.
+// Consent returns this sealer's signature of the reseating that the log has committed, for the leader, or nil if none is due.
 func (f *Follower) Consent(now time.Duration) *wire.Amendment {
-	if f.ledger.Handover == nil || now < f.consentAt {
+	if f.ledger.Reseating == nil || now < f.consentAt {
 		return nil
 	}
 	f.consentAt = now + consentInterval

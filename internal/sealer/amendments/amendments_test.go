@@ -36,15 +36,15 @@ func follow(t *testing.T, f *amendments.Follower, r *ledgertest.Registry) {
 	}
 }
 
-func TestAHandoverGoesThroughConsentsAndWordsUntilTheOldSealerRetires(t *testing.T) {
+func TestAReseatingGoesThroughConsentsAndWordsUntilTheOldSealerRetires(t *testing.T) {
 	r := ledgertest.New(t)
 	all := []*amendments.Follower{follower(t, r, 0), follower(t, r, 1), follower(t, r, 2)}
 	before := r.Seal()
 	if all[0].Consent(0) != nil || all[0].Canvass(0) != nil {
-		t.Fatal("there is something to sign before any handover")
+		t.Fatal("there is something to sign before any reseating")
 	}
 	successor := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{9}, ed25519.SeedSize))
-	r.Handover = &ledger.Handover{To: wire.PeerInfo{ID: wire.Sealer(3), Addr: "new", Key: wire.Hash{1}, Tenure: 1}, Signer: [32]byte(successor.Public().(ed25519.PublicKey))}
+	r.Reseating = &ledger.Reseating{To: wire.PeerInfo{ID: wire.Sealer(3), Addr: "new", Key: wire.Hash{1}, Tenure: 1}, Signer: [32]byte(successor.Public().(ed25519.PublicKey))}
 	for _, f := range all[:2] {
 		consent := f.Consent(0)
 		if consent == nil || f.Consent(0) != nil {

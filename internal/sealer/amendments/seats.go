@@ -13,7 +13,7 @@ import (
 // This file exchanges words on the seats with the other sealers.
 
 // Second takes another's word on the seats. A successor may have only its own signature, while the log waits for
-// it. Its succession shows the handover to be committed, so this sealer signs too if its log has that.
+// it. Its succession shows the reseating to be committed, so this sealer signs too if its log has that.
 func (f *Follower) Second(i *wire.Introduction) (w Work) {
 	if f.learn(&w, f.config.Seats.Hear, i); f.ledger != nil && f.config.Seats.Succeeds(i.Sealers) {
 		f.signAhead(&w, i.Sealers)

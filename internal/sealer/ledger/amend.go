@@ -120,7 +120,7 @@ func (s *State) Peer(p wire.Peer) (wire.PeerInfo, bool) {
 // readdress gives p the addresses of to. It keeps its key and its failure domain,
 // so what it holds and what it may say do not change. before is the state at the request's start.
 func (l *Ledger) readdress(p, to wire.PeerInfo, before *State) error {
-	if to.Key != p.Key || to.Domain != p.Domain || l.Handover != nil || l.Retirement != nil && l.Retirement.To.ID == p.ID {
+	if to.Key != p.Key || to.Domain != p.Domain || l.Reseating != nil || l.Retirement != nil && l.Retirement.To.ID == p.ID {
 		return fmt.Errorf("%v is not as the request describes it, or a sealer is being replaced", p.ID)
 	}
 	if to.Addr == p.Addr {

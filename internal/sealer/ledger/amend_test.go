@@ -92,7 +92,7 @@ func TestAnInvitationWorksOnceAndInTime(t *testing.T) {
 	}
 }
 
-func TestNothingIsSealedUntilAHandoverIsSigned(t *testing.T) {
+func TestNothingIsSealedUntilAReseatingIsSigned(t *testing.T) {
 	l, setup := started(t), committest.New(t, committest.Small())
 	var private []ed25519.PrivateKey
 	var public []ed25519.PublicKey
@@ -125,8 +125,8 @@ func TestNothingIsSealedUntilAHandoverIsSigned(t *testing.T) {
 		return wire.Amendment{Parting: &wire.Parting{Number: number, Sealers: []wire.Peer{wire.Sealer(sealer)}}}
 	}
 	for _, a := range []wire.Amendment{parting(1, 1), parting(1, 2), parting(2, 3), consent(0, 1), consent(1, 1)} {
-		if amend(t, l, a, ""); l.Handover != nil || l.Retirement == nil {
-			t.Fatalf("after %+v the handover is %+v, though sealer-3 has not promised", a, l.Handover)
+		if amend(t, l, a, ""); l.Reseating != nil || l.Retirement == nil {
+			t.Fatalf("after %+v the reseating is %+v, though sealer-3 has not promised", a, l.Reseating)
 		}
 	}
 	amend(t, l, parting(1, 3), "")

@@ -173,11 +173,11 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 		// No first folder knows of the seat, and a tenure is how a process tells that it has missed a change.
 		if err = l.mayAddSeat(place); err == nil {
 			place.ID, place.Tenure = wire.Sealer(len(l.Sealers)+1), 1
-			err = l.startHandover(place, j, unchecked)
+			err = l.startReseating(place, j, unchecked)
 		}
 	} else if place.ID.IsSealer() {
 		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure + 1
-		err = l.startHandover(place, j, unchecked)
+		err = l.startReseating(place, j, unchecked)
 	} else if place.ID.IsArchive() {
 		place.ID, err = l.addArchive(place, invitation.Keys)
 	} else if place.ID = wire.Node(max(1, len(l.Nodes))); !l.putNode(place) {
@@ -191,28 +191,28 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	return nil
 }
 
-// A Handover is a change of sealers, for a seat's successor or a new seat, that is
+// A Reseating is a change of sealers, for a seat's successor or a new seat, that is
 // decided and not yet signed. Sealers
 // sign it only now, so no two successions of one registry key are ever signed.
 // It names the next epoch, which is therefore not sealed until it is complete.
 // The majority that could seal it is also enough to sign.
-type Handover struct {
+type Reseating struct {
 	To       wire.PeerInfo
 	Signer   [ed25519.PublicKeySize]byte
 	Consents []wire.Signature
 }
 
 // Walk implements codec.Walker.
-func (h *Handover) Walk(c *codec.C) {
+func (h *Reseating) Walk(c *codec.C) {
 	h.To.Walk(c)
 	c.Fixed(h.Signer[:])
 	codec.List(c, &h.Consents)
 }
 
-// Succession returns what the sealers of key sign for the Handover under way.
+// Succession returns what the sealers of key sign for the Reseating under way.
 func (s *State) Succession(key *verify.RegistryKey) verify.Succession {
 	next := verify.Succession{Epoch: s.Epoch + 1, Sealers: key.Sealers(s.Epoch)}
-	next.Sealers = seated(next.Sealers, s.Seat(s.Handover.To.ID), s.Handover.Signer[:])
+	next.Sealers = seated(next.Sealers, s.Seat(s.Reseating.To.ID), s.Reseating.Signer[:])
 	return next
 }
 
@@ -224,15 +224,15 @@ func seated[T any](list []T, seat int, item T) []T {
 	return slices.Concat(list[:seat], []T{item}, list[seat+1:])
 }
 
-// startHandover refuses whatever the registry key would, since a Handover that
+// startReseating refuses whatever the registry key would, since a Reseating that
 // cannot complete would end all sealing.
-func (l *Ledger) startHandover(to wire.PeerInfo, j *wire.Join, unchecked uint64) error {
+func (l *Ledger) startReseating(to wire.PeerInfo, j *wire.Join, unchecked uint64) error {
 	key, err := verify.ParseRegistryKey(l.RegistryKey)
 	if err != nil {
 		return err
 	}
 	switch past := key.Successions(); {
-	case l.Handover != nil || l.Retirement != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
+	case l.Reseating != nil || l.Retirement != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
 		return errors.New("another sealer is being replaced or added")
 	case unchecked != 0 && len(past) > 0 && past[len(past)-1].Epoch >= unchecked:
 		return fmt.Errorf("%w: another sealer was replaced or added", ErrOvertaken)
@@ -241,17 +241,17 @@ func (l *Ledger) startHandover(to wire.PeerInfo, j *wire.Join, unchecked uint64)
 	case slices.ContainsFunc(key.Sealers(l.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(j.Signer[:])) }):
 		return errors.New("that signing key is already a sealer's")
 	}
-	if h := (Handover{To: to, Signer: j.Signer}); l.Format >= release.Six && l.Seat(to.ID) >= 0 {
+	if h := (Reseating{To: to, Signer: j.Signer}); l.Format >= release.Six && l.Seat(to.ID) >= 0 {
 		l.retire(h, len(key.Successions())+1, j.Without)
 	} else {
-		l.Handover = &h
+		l.Reseating = &h
 	}
 	return nil
 }
 
-// consent counts one sealer's signature, and completes the Handover with a majority.
+// consent counts one sealer's signature, and completes the Reseating with a majority.
 func (l *Ledger) consent(signature wire.Signature) error {
-	if l.Handover == nil || slices.ContainsFunc(l.Handover.Consents, func(s wire.Signature) bool { return s.Sealer == signature.Sealer }) {
+	if l.Reseating == nil || slices.ContainsFunc(l.Reseating.Consents, func(s wire.Signature) bool { return s.Sealer == signature.Sealer }) {
 		return nil
 	}
 	key, err := verify.ParseRegistryKey(l.RegistryKey)
@@ -261,11 +261,11 @@ func (l *Ledger) consent(signature wire.Signature) error {
 	next, signers := l.Succession(key), key.Sealers(l.Epoch)
 	if int(signature.Sealer) >= len(signers) ||
 		!ed25519.Verify(signers[signature.Sealer], key.SuccessionText(next.Epoch, next.Sealers), signature.Bytes[:]) {
-		return errors.New("the signature is not a sealer's consent to this handover")
+		return errors.New("the signature is not a sealer's consent to this reseating")
 	}
-	h := *l.Handover
+	h := *l.Reseating
 	h.Consents = with(h.Consents, signature)
-	if l.Handover = &h; len(h.Consents) <= len(signers)/2 {
+	if l.Reseating = &h; len(h.Consents) <= len(signers)/2 {
 		return nil
 	}
 	for _, s := range h.Consents {
@@ -280,6 +280,6 @@ func (l *Ledger) consent(signature wire.Signature) error {
 		l.addRevocation(l.Sealers[seat].Key) // Past any limit, if need be.
 	}
 	l.MapVersion++
-	l.RegistryKey, l.Sealers, l.SealersVersion, l.Handover = key.Bytes(), seated(l.Sealers, seat, h.To), l.MapVersion, nil
+	l.RegistryKey, l.Sealers, l.SealersVersion, l.Reseating = key.Bytes(), seated(l.Sealers, seat, h.To), l.MapVersion, nil
 	return nil
 }

@@ -177,7 +177,7 @@ func (l *Ledger) Apply(e *Entry) Effects {
 	if len(e.Bans) > 0 && l.Format >= release.Five {
 		l.Bans = l.Bans.With(l.Epoch, e.Bans...)
 	}
-	if e.Seal != nil && e.Seal.Epoch == l.Epoch+1 && l.Handover == nil {
+	if e.Seal != nil && e.Seal.Epoch == l.Epoch+1 && l.Reseating == nil {
 		l.seal(e.Seal)
 		l.expire()
 		effects.Sealed = true

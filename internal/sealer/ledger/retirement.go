@@ -7,18 +7,18 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// A Retirement is a Handover of a seat that waits for the staying sealers. Each must first promise to follow
+// A Retirement is a Reseating of a seat that waits for the staying sealers. Each must first promise to follow
 // the seat's holder no further, or be named as off. So no sealer that keeps running can miss a succession.
 // Epochs are sealed meanwhile. Like a Shard, it is replaced and never changed.
 type Retirement struct {
-	Handover
+	Reseating
 	Number  int // as in a wire.Leaving
 	Awaited []wire.Peer
 }
 
 // Walk implements codec.Walker.
 func (r *Retirement) Walk(c *codec.C) {
-	r.Handover.Walk(c)
+	r.Reseating.Walk(c)
 	codec.Int(c, &r.Number)
 	codec.Each(c, &r.Awaited, codec.Uint[wire.Peer])
 }
@@ -27,8 +27,8 @@ func (r *Retirement) Walk(c *codec.C) {
 func (r *Retirement) Leaving() wire.Leaving { return wire.Leaving{Number: r.Number, Seat: r.To.ID} }
 
 // retire starts the Retirement that leads to h, which will be the succession of that number.
-func (l *Ledger) retire(h Handover, number int, without []wire.Peer) {
-	l.Retirement = &Retirement{Handover: h, Number: number}
+func (l *Ledger) retire(h Reseating, number int, without []wire.Peer) {
+	l.Retirement = &Retirement{Reseating: h, Number: number}
 	for _, p := range l.Sealers {
 		if p.ID != h.To.ID {
 			l.Retirement.Awaited = append(l.Retirement.Awaited, p.ID)
@@ -37,7 +37,7 @@ func (l *Ledger) retire(h Handover, number int, without []wire.Peer) {
 	l.part(&wire.Parting{Number: number, Sealers: without})
 }
 
-// part notes who follows the leaving sealer no further, and starts the Handover once nobody is awaited.
+// part notes who follows the leaving sealer no further, and starts the Reseating once nobody is awaited.
 func (l *Ledger) part(p *wire.Parting) {
 	if l.Retirement == nil || l.Retirement.Number != p.Number {
 		return // It was repeated.
@@ -45,7 +45,7 @@ func (l *Ledger) part(p *wire.Parting) {
 	r := *l.Retirement
 	r.Awaited = dropping(r.Awaited, func(s wire.Peer) bool { return slices.Contains(p.Sealers, s) })
 	if l.Retirement = &r; len(r.Awaited) == 0 {
-		l.Retirement, l.Handover = nil, &r.Handover
+		l.Retirement, l.Reseating = nil, &r.Reseating
 	}
 }
 

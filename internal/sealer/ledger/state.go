@@ -115,8 +115,8 @@ type State struct {
 	RegistryKey    []byte // with every succession
 	Sealers        []wire.PeerInfo
 	SealersVersion uint64      // the MapVersion when Sealers last changed
-	Retirement     *Retirement // it ends as a Handover
-	Handover       *Handover
+	Retirement     *Retirement // it ends as a Reseating
+	Reseating      *Reseating
 	Committee      keeper.Committee
 	Invitations    []Invitation
 	Revoked        []wire.Revocation // it only grows, so a node's knowledge of it is a length
@@ -185,7 +185,7 @@ func (s *State) Walk(c *codec.C) {
 	c.Bytes(&s.RegistryKey)
 	codec.List(c, &s.Sealers)
 	codec.Uint(c, &s.SealersVersion)
-	codec.Optional(c, &s.Handover)
+	codec.Optional(c, &s.Reseating)
 	if release.Six.In(c) {
 		codec.Optional(c, &s.Retirement)
 	}

@@ -105,7 +105,7 @@ func (p *Proposer) Follow(l *ledger.Ledger) {
 	p.pool.ledgerChanged()
 }
 
-// Applied is told of a seal in the log, and whether the ledger took it. It does not if a handover came first.
+// Applied is told of a seal in the log, and whether the ledger took it. It does not if a reseating came first.
 func (p *Proposer) Applied(seal *ledger.Seal, taken bool) {
 	if taken {
 		p.offers.Sealed(seal.Epoch)

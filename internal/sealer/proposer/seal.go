@@ -36,7 +36,7 @@ func (p *Proposer) pace() {
 	gap := p.config.Settings.SealGap()
 	checkAhead := min(max(2*p.lastCheckTime, gap/leastCheckPart), gap/mostCheckPart)
 	switch {
-	case p.checking || p.term == 0 || p.proposed > p.ledger.Epoch || p.ledger.Handover != nil:
+	case p.checking || p.term == 0 || p.proposed > p.ledger.Epoch || p.ledger.Reseating != nil:
 	case o.Due != cadence.None:
 		p.check(func() { p.config.Cadence.Tried(o.Due, p.seal(o.Due), p.env.Now()) })
 	default:

@@ -135,9 +135,9 @@ func TestEverySealerIsReplacedWhileRootsContinue(t *testing.T) {
 	}
 }
 
-// TestASealerThatMissedAHandoverReturns needs the newcomer's answer before it may
+// TestASealerThatMissedAReseatingReturns needs the newcomer's answer before it may
 // read the log that names the newcomer.
-func TestASealerThatMissedAHandoverReturns(t *testing.T) {
+func TestASealerThatMissedAReseatingReturns(t *testing.T) {
 	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers = 3, 5 })
 	absent := c.Sealers[4]

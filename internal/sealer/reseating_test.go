@@ -26,11 +26,11 @@ func replacement(seat wire.Peer) (wire.Hash, wire.Amendment) {
 	}
 }
 
-// handOver gives p's seat to a new machine. While the handover is under way, it
+// reseat gives p's seat to a new machine. While the reseating is under way, it
 // cuts the power of one sealer, at a moment that the seed chooses.
-func (w *world) handOver(p *process) {
+func (w *world) reseat(p *process) {
 	name, amendment := replacement(p.ID)
-	// Some handovers meet a seal on its way through the log.
+	// Some reseatings meet a seal on its way through the log.
 	w.run(max(0, w.newestAt+interval-w.UpTo(80*time.Millisecond)-w.Now()))
 	victim, restarted := w.sealers[w.Rand.IntN(len(w.sealers))], false
 	w.After(w.UpTo(40*time.Millisecond), func() {
@@ -68,9 +68,9 @@ func (w *world) handOver(p *process) {
 	}
 }
 
-// TestHandoversSurvivePowerCuts relies on sawRoot, which fails on a root that does
+// TestReseatingsSurvivePowerCuts relies on sawRoot, which fails on a root that does
 // not verify from the founding key, and on two successions for one position.
-func TestHandoversSurvivePowerCuts(t *testing.T) {
+func TestReseatingsSurvivePowerCuts(t *testing.T) {
 	t.Parallel()
 	// In seeds 50 to 184, a retired leader is at first alone in knowing that it has retired. In the
 	// later ones the leader loses power when it alone knows, and the third sealer needs the retired one.
@@ -82,7 +82,7 @@ func TestHandoversSurvivePowerCuts(t *testing.T) {
 			startAll(w.sealers...)
 			w.seals(3)
 			for _, p := range w.sealers {
-				w.handOver(p)
+				w.reseat(p)
 			}
 			w.LossPercent = 0
 			w.seals(3)
