@@ -21,3 +21,6 @@ func (c *Client) PretendEquallyNear() {
 		n.PretendDistance(0)
 	}
 }
+
+// ArrivalGap is how long Root waits after an answer at the epoch before.
+const ArrivalGap = arrivalGap

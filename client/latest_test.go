@@ -159,3 +159,17 @@ func TestAWriteThatWaitsForItsProofEndsWhenTheCallerDoes(t *testing.T) {
 		t.Errorf("got %+v, want unknown and canceled", got)
 	}
 }
+
+func TestANewRootIsKeptFromAClientThatHasJustReadTheEpochBefore(t *testing.T) {
+	f := newFake(t, fruit)
+	c := f.client(client.Options{})
+	wantValue(t, c, "apple", "red")
+	epoch := f.put(map[string]string{"apple": "new"})
+	f.nodes[0].set(faults{lag: 1})
+	began := time.Now()
+	wantValue(t, c, "apple", "red", client.FromNode(f.nodes[0].reads.URL))
+	if root := must(c.Root(t.Context(), client.MinEpoch(epoch))); root.Epoch != epoch || time.Since(began) < client.ArrivalGap {
+		t.Errorf("got epoch %d after %v, want %d after at least %v", root.Epoch, time.Since(began), epoch, client.ArrivalGap)
+	}
+	wantValue(t, c, "apple", "new")
+}

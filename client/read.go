@@ -342,6 +342,9 @@ func (r *read) conclude(answer *Answer, err error) (*Answer, error) {
 // witness keeps later reads of key, or of its whole shard, from going back before
 // epoch. An epoch that only the caller vouches for does not count.
 func (r *read) witness(key []byte, epoch uint64, whole bool) {
+	if !r.epoch.Set {
+		r.client.log.arrivals.note(epoch)
+	}
 	if r.root == nil || epoch <= r.client.log.signed.Load() {
 		r.client.router.NoteRead(key, epoch, whole)
 	}

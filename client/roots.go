@@ -42,7 +42,8 @@ type rootLog struct {
 	// signed is the newest epoch that the sealers are known to have signed, whether or not witnesses have.
 	signed atomic.Uint64
 	// shown is the newest epoch whose root the caller has asked for or given.
-	shown atomic.Uint64
+	shown    atomic.Uint64
+	arrivals arrivals
 }
 
 func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy) error {
@@ -218,7 +219,8 @@ func followUp[T any, P remote.Walker[T]](ctx context.Context, n *remote.Node, pa
 // Root returns the latest signed root, or the one that AtEpoch names. With
 // MinEpoch it waits a few seconds for that epoch, which is how to follow the
 // roots as they come. No later read of the latest epoch is older than the result,
-// which the caller must not change.
+// which the caller must not change. So while the client's reads are being answered at the
+// epoch before, the call waits in their place, for up to half a second.
 func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.SignedRoot, error) {
 	r, err := c.newRead(options)
 	if err != nil {
@@ -233,6 +235,9 @@ func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.Signe
 	}
 	if held != nil && *held != s.Root {
 		return nil, fmt.Errorf("%w: the sealers signed the root %v for epoch %d, not %v", ErrBadProof, s.Root, s.Epoch, *held)
+	}
+	if s.Epoch > c.log.floor() {
+		c.log.arrivals.await(ctx, s.Epoch)
 	}
 	routing.Raise(&c.log.shown, s.Epoch)
 	return s, nil

@@ -40,7 +40,7 @@ def report:
 	first | {shape, round, rate, start, seconds: $seconds, parts_missing: (.parts - ($ends | length))} +
 	(if $ends == [] then $intervals else $ends end | joined($seconds)) + ($ends | {
 		wrong_answers: sum(.wrong_answers), unknown_writes: sum(.unknown_writes), proofs_verified: sum(.proofs_verified),
-		worst_part: ({ack_p99_ms: map(.ack_p99_ms), read_p99_ms: map(.read_p99_ms)} | map_values(max)),
+		worst_part: ({ack_p99_ms: map(.ack_p99_ms), read_p99_ms: map(.read_p99_ms), own_late_percent: map(.own_late_percent)} | map_values(max)),
 		sealed_per_cpu_s: (if sum(.server_cpu_s) > 0 and sum(.servers_lost) == 0 then sum(.sealed) / sum(.server_cpu_s) | round else null end),
 		median_slots_used: (map(.median_slots_used) | max),
 		failures: (reduce (.[].failures // {} | to_entries[]) as $cause ({}; .[$cause.key | gsub("[0-9]+"; "N")] += $cause.value)),

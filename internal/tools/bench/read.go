@@ -32,7 +32,7 @@ func (r *runner) startRead(ctx context.Context, op Op) {
 	if op.Kind == Range {
 		timing = rangeReads
 	}
-	if r.reading.Load() >= maxReads {
+	if r.meter.latency[ownDelays].add(time.Since(r.start) - op.At); r.reading.Load() >= maxReads {
 		r.failRead(timing, op.At, "too many under way")
 		return
 	}

@@ -13,7 +13,8 @@ const (
 	oldReads
 	rangeReads
 	rootGaps
-	rootAges // from a root's sealing to its arrival, by two machines' clocks
+	rootAges  // from a root's sealing to its arrival, by two machines' clocks
+	ownDelays // from when a read was due until this machine began it
 	timings
 )
 
@@ -65,10 +66,14 @@ type Figures struct {
 	// Unlike a p99, the shares past the limits can be averaged over several machines' parts.
 	LateAcksPercent  float64 `json:"late_acks_percent"`
 	LateReadsPercent float64 `json:"late_reads_percent"`
-	Refused          uint64  `json:"refused"` // writes and reads, and those that timed out
-	RefusedReads     uint64  `json:"refused_reads"`
-	UnknownWrites    uint64  `json:"unknown_writes"`
-	WrongAnswers     uint64  `json:"wrong_answers"`
+	// These tell how much of the reads' time had passed before the load machine began them.
+	OwnDelayP99MS  float64 `json:"own_delay_p99_ms"`
+	OwnLatePercent float64 `json:"own_late_percent"`
+
+	Refused       uint64 `json:"refused"` // writes and reads, and those that timed out
+	RefusedReads  uint64 `json:"refused_reads"`
+	UnknownWrites uint64 `json:"unknown_writes"`
+	WrongAnswers  uint64 `json:"wrong_answers"`
 	// Timed adds up over parts and intervals, and so says exactly whether any of their sums kept the limits.
 	Timed Timed `json:"timed"`
 }
@@ -97,6 +102,7 @@ func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
 		OldReadP99MS: l[oldReads].quantileMS(0.99), RangeP99MS: l[rangeReads].quantileMS(0.99),
 		MaxRootGapMS: l[rootGaps].slowestMS(), RootAgeP50MS: l[rootAges].quantileMS(0.5),
 		LateAcksPercent: l[acks].latePercent(ackLimit), LateReadsPercent: l[latestReads].latePercent(readLimit),
+		OwnDelayP99MS: l[ownDelays].quantileMS(0.99), OwnLatePercent: l[ownDelays].latePercent(readLimit),
 		Refused: l[acks].failed() + refusedReads, RefusedReads: refusedReads,
 		UnknownWrites: r.unknown - earlier.unknown, WrongAnswers: r.wrong - earlier.wrong,
 		Timed: Timed{

@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Writes a build overlay that logs each step of each read. Run it in the checkout's root, with a folder for the overlay."""
+import json
+import os
+import sys
+
+LOGGER = """package steps
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+var mu sync.Mutex
+
+var out = sync.OnceValue(func() *bufio.Writer {
+	f, err := os.Create(fmt.Sprintf("%s/%d", os.Getenv("STEPS"), os.Getpid()))
+	if err != nil {
+		panic(err)
+	}
+	w := bufio.NewWriterSize(f, 8<<20)
+	go func() {
+		for range time.Tick(time.Second) {
+			mu.Lock()
+			w.Flush()
+			mu.Unlock()
+		}
+	}()
+	return w
+})
+
+func Log(kind string, key []byte, began time.Time, more ...any) {
+	now, w := time.Now(), out()
+	mu.Lock()
+	defer mu.Unlock()
+	fmt.Fprintf(w, "%s k%x %d %d ", kind, key[max(0, len(key)-6):], began.UnixMicro(), now.UnixMicro())
+	fmt.Fprintln(w, more...)
+}
+"""
+# Each text is put before the first place where its anchor stands.
+EDITS = {
+    "internal/tools/bench/read.go": [
+        ("	r.crowd.nextReader().StartGet(", "	started := time.Now()\n"),
+        ("		var check func() *Evidence\n", '		steps.Log("read", op.Key, r.start.Add(op.At), started.UnixMicro(), timing)\n'),
+    ],
+    "internal/client/remote/readqueue.go": [
+        ("	answer, err := FetchBinary[httpwire.Answer](ctx, n, httpwire.PathKey", "	began := time.Now()\n"),
+        ("	read.Deliver(Reply[httpwire.Answer]{n, answer, err})", '	steps.Log("request", read.Query.Key, began, n.URL, read.Query.MinEpoch, CodeOf(err))\n'),
+    ],
+    "internal/node/api/shortcut.go": [
+        ("	lookups := g.lookups[:n]\n", "	began := time.Now()\n"),
+        ("		if r.Gather = errors.Is(err, reads.ErrSoon)", '		steps.Log("round", x.q.Key, began, haste, n, err == nil)\n'),
+    ],
+    "internal/node/api/read.go": [
+        ("	epoch, err := s.epoch(x, x.q.Key)\n",
+         '	defer func(at time.Time, behind bool) { steps.Log("alone", x.q.Key, at, behind) }(time.Now(), max(x.q.MinEpoch, x.q.Epoch.N) > s.prover.Newest().Epoch)\n'),
+    ],
+    "internal/node/reads/publish.go": [
+        ("	v, err := s.extend(old, n, versions)\n", '	defer steps.Log("publish", nil, time.Now(), n.Epoch)\n'),
+    ],
+}
+
+
+def main(folder: str) -> None:
+    replace = {}
+
+    def put(path: str, text: str) -> None:
+        replace[os.path.abspath(path)] = os.path.join(folder, path.replace("/", "_"))
+        with open(replace[os.path.abspath(path)], "w") as f:
+            f.write(text)
+
+    put("internal/sys/steps/steps.go", LOGGER)
+    for path, edits in EDITS.items():
+        with open(path) as f:
+            text = f.read()
+        for anchor, added in edits:
+            assert anchor in text, (path, anchor)
+            text = text.replace(anchor, added + anchor, 1)
+        imports = '"github.com/shardroot/shardroot/internal/sys/steps"\n' + ("" if '\t"time"\n' in text else '"time"\n')
+        put(path, text.replace("import (\n", "import (\n" + imports, 1))
+    with open(os.path.join(folder, "overlay.json"), "w") as f:
+        json.dump({"Replace": replace}, f)
+
+
+if __name__ == "__main__":
+    main(os.path.abspath(sys.argv[1]))
