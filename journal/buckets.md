@@ -87,7 +87,22 @@ Readers are served by a replay: the last epoch that the index has, and the objec
 That costs the bytes of all those objects, so it is refused beyond 32 MiB, which is twice the largest memtable, and a read begins no page after a second. It thus covers a damaged log.
 A large volume whose index does not open is served only as it is copied. Neither the replay nor the sums were timed.
 
-An object that is missing or cannot be decoded [still costs later epochs](bugs/lost-object-and-index-cost-later-epochs.md).
+## Beyond a lost epoch
+
+An object that was missing or could not be decoded [cost all later epochs](bugs/lost-object-and-index-cost-later-epochs.md), since objects have only changes.
+
+| Option | Outcome |
+|---|---|
+| Parity across objects | Not built. It moves the same loss to a third fault, and objects are joined and deleted |
+| Keep the lost epoch in the copy, as one that lacks every shard | Not built. Each epoch of a volume has a table that fits its root, and that table is what was lost |
+| Answer any pull of a whole shard by a replay from the volume's first epoch | It reads all the objects for each request |
+| **Begin a new volume after the gap, from the copy's last epoch and the changes that are left** | Chosen. It reads only the gap's objects, and the puller's own checks tell which shards that makes whole |
+
+A segment joins up to 1,024 epochs, and one wrong length cost them all. So each root, table and blob is now a piece with a head of about 10 bytes, which can be found without those before it.
+The head's sum begins from its offset, since a record's value may itself be an object. Parts have the same heads, so losing the segment of a volume's first epoch no longer costs its whole snapshot.
+
+We first took the old test's passing for proof that the copy went on. It passed through the readers' replay, and a test that waited for the copy showed that this never left out a shard which the damaged volume claimed to have.
+The bridge refuses a gap whose damaged segments come to over 32 MiB. It was not timed.
 
 ## Expiry
 

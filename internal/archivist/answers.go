@@ -83,6 +83,15 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(volume.Source) (wire.
 				return reply, nil
 			}
 		}
+		if errors.Is(failure, volume.ErrDamaged) || errors.Is(failure, objects.ErrDamaged) {
+			if bridge := v.Bridge(epoch); bridge != nil {
+				if reply, err := answer(bridge); err == nil {
+					return reply, nil
+				} else if failureOf(err).Code == wire.Waiting {
+					failure = err
+				}
+			}
+		}
 		if f := failureOf(failure); f.Code == wire.NotHeld {
 			lacked = f
 		} else if refusal == nil {
@@ -166,7 +175,7 @@ func (a *Archive) answerPages(source volume.Source, r *wire.PagesRequest) (wire.
 		if _, err := a.stored(source, r.Cut.Epoch, r.Shard); err != nil {
 			return nil, err
 		}
-		return source.(volume.Objects).Pages(r)
+		return source.(volume.Lister).Pages(r)
 	}
 	listAt := func(epoch uint64) (*volume.List, error) {
 		shard, err := a.stored(v, epoch, r.Shard)

@@ -172,7 +172,14 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 }
 
 // needs reports whether v may have something that is to be kept, and that no other sound volume has.
+// Its last epoch counts as that while the copy of a damaged volume may have to go on from there.
 func (u *upkeep) needs(v *volume.Volume) bool {
+	return u.hasLastCopy(v) || !v.Damaged() && slices.ContainsFunc(u.library.Having(v.Epochs().End, v.Epochs().End), func(next *volume.Volume) bool {
+		return next.Damaged() && u.sound(v.Epochs().End) == nil && u.hasLastCopy(next)
+	})
+}
+
+func (u *upkeep) hasLastCopy(v *volume.Volume) bool {
 	lost := v.Lost()
 	if has := v.Epochs(); has.First == has.End {
 		lost.End = u.startedAt + 1

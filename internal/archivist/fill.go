@@ -40,8 +40,8 @@ type filler struct {
 	untried wire.EpochSet
 	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
 	beyondItself wire.EpochSet
-	// replayed are the damaged volumes that have been begun from their first epoch, though that has expired.
-	replayed []*volume.Volume
+	// replayFrom has, for a damaged volume whose copy has been begun at an expired epoch, the first from which it has yet to be.
+	replayFrom map[*volume.Volume]uint64
 	// up are the archives that were so at the last step, which began at stepAt with these sound volumes.
 	up          []wire.Peer
 	stepAt      time.Time
@@ -199,7 +199,7 @@ func (f *filler) beginStep(offered offers) {
 		f.up, again = append(f.up, other.ID), again || !slices.Contains(before, other.ID)
 	}
 	if again {
-		f.passed, f.stride, f.replayed = nil, 0, nil
+		f.passed, f.stride, f.replayFrom = nil, 0, nil
 		f.noteAttempt(func(made attempts) { clear(made.failed) })
 	}
 }
@@ -256,7 +256,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 			f.leave()
 		}
 	case mayBeDamage(err) && !awaitsBucket(err):
-		if f.failures++; f.failures >= maxFailures || p.epoch < oldest || f.stride > 0 && p.sealed == nil {
+		if f.failures++; f.failures >= maxFailures || (p.epoch < oldest || f.stride > 0) && p.sealed == nil {
 			f.passOver(ctx, p.epoch, wanted, offered)
 		}
 	}
@@ -269,12 +269,19 @@ func (f *filler) startFor(wanted uint64) uint64 {
 		return wanted
 	}
 	for _, v := range f.library.Having(wanted-1, wanted) {
-		if first := v.Epochs().First; v.Run().Extent().Stored.Has(first) && !slices.Contains(f.replayed, v) {
-			f.replayed = append(f.replayed, v)
+		if first := max(v.Epochs().First, f.replayFrom[v]); first < min(wanted, v.Run().Extent().End) {
+			f.noteReplay(v, wanted)
 			return first
 		}
 	}
 	return wanted
+}
+
+func (f *filler) noteReplay(v *volume.Volume, from uint64) {
+	if f.replayFrom == nil {
+		f.replayFrom = map[*volume.Volume]uint64{}
+	}
+	f.replayFrom[v] = from
 }
 
 // awaitsBucket reports whether this archive's own objects were among the sources that failed, and only for now.
@@ -300,9 +307,12 @@ func (f *filler) spares(p *puller, c *change, offered offers) bool {
 		mayBeDamage(c.err) && !awaitsBucket(c.err) && (c.wasLacked || f.failures+1 >= maxFailures) && p.epoch < f.directory.Load().WindowStart && f.gains(p)
 }
 
-// gains reports whether p has got a shard of its epoch that no volume has.
+// gains reports whether p has got a shard of its epoch that no volume has, but for damaged ones with objects.
+// Those may no longer give it to readers.
 func (f *filler) gains(p *puller) bool {
-	volumes := f.library.Having(p.epoch, p.epoch)
+	volumes := slices.DeleteFunc(slices.Clone(f.library.Having(p.epoch, p.epoch)), func(v *volume.Volume) bool {
+		return v.Damaged() && v.Run().Extent().End > p.epoch
+	})
 	return len(volumes) == 0 || slices.ContainsFunc(p.sealed.shards, func(s wire.SealedShard) bool {
 		c := p.changes[s.Shard]
 		return (c == nil || c.err == nil) && !slices.ContainsFunc(volumes, func(v *volume.Volume) bool {
@@ -336,6 +346,15 @@ func (f *filler) noteStored(epoch uint64, offered offers, gaveUp bool) {
 func (f *filler) passOver(ctx context.Context, epoch uint64, wanted wire.EpochSet, offered offers) {
 	keys := f.puller.keys
 	f.leave()
+	for _, v := range f.library.Having(epoch, epoch) {
+		if end := f.replayFrom[v]; epoch < end {
+			next := epoch + 1
+			for next < end && ctx.Err() == nil && !v.HasTable(next) {
+				next++
+			}
+			f.noteReplay(v, next)
+		}
+	}
 	var left uint64
 	if i := slices.IndexFunc(wanted, func(gap wire.Epochs) bool { return gap.Has(epoch) }); i >= 0 {
 		left = wanted[i].End - epoch

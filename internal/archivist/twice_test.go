@@ -8,7 +8,8 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
-	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file tests that damage to both the index and the object of an epoch costs only the records that no copy has.
@@ -141,5 +142,104 @@ func TestALostTableAndAnObjectCutShortCostNoOtherShard(t *testing.T) {
 	m.start().sealUntil("has had its time", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 && r.Seen > 100 })
 	m.proves(0, 4)
 	_, err := m.Key(nil, 8, []byte("z"))
-	known.Bug(t, "lost-object-and-index-cost-later-epochs", err)
+	m.world.must(err)
+}
+
+// copiesWithout has an only archive of ten epochs lose its index, and those objects have a fault that hold an epoch's noise.
+// The first shard changes in each epoch, and the last in all but that one.
+func copiesWithout(t *testing.T, lost int, fault func([]byte) []byte, expired uint64) *member {
+	t.Helper()
+	w := newWorld(t, readstest.Options{PageRecords: 4})
+	m := w.joinKillable()
+	for epoch := 1; epoch <= 10; epoch++ {
+		writes := []wire.Write{readstest.Put(fmt.Sprintf("a%03d", epoch), noise(epoch, 40))}
+		if epoch != lost {
+			writes = append(writes, readstest.Put(fmt.Sprintf("z%03d", epoch), "put"), wire.Write{Key: fmt.Appendf(nil, "z%03d", epoch-3), Delete: true})
+		}
+		w.seal(writes...)
+	}
+	m.keeps(0, 10)
+	m.halt()
+	m.deleteIndexes()
+	m.damageObjects(noise(lost, 40), fault)
+	w.seal()
+	if w.closeWindow(); expired > 0 {
+		w.purge(expired)
+	}
+	return m.start()
+}
+
+// damageObjects gives a fault to those that have some text. A nil result deletes one.
+func (m *member) damageObjects(text string, fault func([]byte) []byte) {
+	for _, path := range m.objects() {
+		data, err := durable.ReadFile(m.fs, path)
+		if m.world.must(err); !bytes.Contains(data, []byte(text)) {
+			continue
+		} else if data = fault(data); data == nil {
+			m.world.must(m.fs.Remove(path))
+		} else {
+			m.world.must(durable.WriteFile(m.fs, path, data))
+		}
+	}
+}
+
+// copies waits until a sound volume has an epoch, and then has it prove all records from that key on.
+func (m *member) copies(epoch uint64, from string) {
+	m.world.tb.Helper()
+	m.world.eventually(fmt.Sprint("epoch ", epoch, " is copied"), func() bool { return m.sound(epoch) != nil })
+	records, err := m.readRange(epoch, verify.Question{Start: []byte(from), Limit: 1000})
+	if want := m.world.held(epoch, verify.Span{Start: []byte(from)}); err != nil || len(want) == 0 || len(records) != len(want) {
+		m.world.tb.Fatalf("epoch %d has %d records, want %d: %v", epoch, len(records), len(want), err)
+	}
+}
+
+func TestACopyGoesOnBeyondALostEpochWithTheShardsThatItDidNotChange(t *testing.T) {
+	for name, fault := range map[string]func([]byte) []byte{
+		"missing":    func([]byte) []byte { return nil },
+		"empty":      func(data []byte) []byte { return data[:0] },
+		"all zeroed": func(data []byte) []byte { return make([]byte, len(data)) },
+		"cut short":  func(data []byte) []byte { return data[:len(data)-20] },
+	} {
+		for _, expired := range []uint64{0, 8} {
+			t.Run(fmt.Sprint(name, ", kept from ", expired), func(t *testing.T) {
+				t.Parallel()
+				m := copiesWithout(t, 5, fault, expired)
+				for epoch := max(6, expired); epoch <= 10; epoch++ {
+					m.copies(epoch, "z")
+				}
+			})
+		}
+	}
+}
+
+func TestAnEpochThatLostOnlyItsTableCostsNoLaterOne(t *testing.T) {
+	m := copiesWithout(t, 5, func(data []byte) []byte {
+		clear(data[:bytes.Index(data, []byte("a005"))/2])
+		return data
+	}, 0)
+	m.copies(10, "a")
+	m.proves(6, 10)
+}
+
+func TestPartsAreOfUseWithoutTheirSegment(t *testing.T) {
+	w := newWorld(t, readstest.Options{PageRecords: 512})
+	m := w.joinKillable()
+	var writes []wire.Write
+	for i := range 60 { // The first shard goes to a part, and the end of the last stays in the segment.
+		writes = append(writes, readstest.Put(fmt.Sprintf("a%03d", i), noise(i, 40_000)), readstest.Put(fmt.Sprintf("z%03d", i), noise(-1-i, 50_000)))
+	}
+	w.seal(writes...)
+	w.seal()
+	m.keeps(0, 2)
+	m.halt()
+	m.deleteIndexes()
+	m.damageObjects(noise(-60, 40), func([]byte) []byte { return nil })
+	w.seal()
+	w.closeWindow()
+	m.start()
+	w.eventually("epoch 2 is copied", func() bool { return m.sound(2) != nil })
+	for i := range 60 {
+		_, err := m.Key(nil, 2, fmt.Appendf(nil, "a%03d", i))
+		w.must(err)
+	}
 }

@@ -16,4 +16,4 @@ Before [archives had objects](../buckets.md#the-index-is-disposable), the damage
 
 **Cause.** An object that fails its hash is of no use at all, and later objects have only changes. The salvage of an index, and the piecing of a page from two archives' remnants, were deleted when objects came.
 
-**Fix.** [A damaged object gives its sound rows](../buckets.md#what-is-left-of-a-damaged-object), and readers are served from the objects while the index is copied. An object that is missing or cannot be decoded [is still an open bug](lost-object-and-index-cost-later-epochs.md).
+**Fix.** [A damaged object gives its sound rows](../buckets.md#what-is-left-of-a-damaged-object), and readers are served from the objects while the index is copied. An object that is missing or cannot be decoded [was a bug of its own](lost-object-and-index-cost-later-epochs.md).

@@ -77,10 +77,11 @@ func (b *Builder) spill(addedBytes int) error {
 	}
 	e, part := &b.epochs[len(b.epochs)-1], append(make([]byte, 0, len(partMagic)+b.looseBytes), partMagic...)
 	var moved []*Blob
-	for _, blob := range e.blobs() {
+	for c, blob := range e.blobs() {
 		if len(blob.data) > 0 {
-			blob.offset, part = uint32(len(part)), append(part, blob.data...)
-			blob.end, blob.data, moved = uint32(len(part)), nil, append(moved, blob)
+			part = blobPiece(e.Number, c, blob).appendTo(part)
+			blob.endAt(len(part))
+			moved = append(moved, blob)
 		}
 	}
 	hash := sha256.Sum256(part)

@@ -43,17 +43,13 @@ func (r *Run) readSegment(ctx context.Context, e entry) (segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.decodeSegment(e, data)
-}
-
-func (r *Run) decodeSegment(e entry, data []byte) (epochs segment, _ error) {
-	path := r.path(e.String())
-	if err := codec.Decode(data, &epochs); errors.Is(err, codec.ErrVersion) {
+	path, magic := r.path(e.String()), codec.Func(func(c *codec.C) { c.Magic(segmentMagic) })
+	if err = codec.Decode(data[:min(len(data), len(segmentMagic))], magic); errors.Is(err, codec.ErrVersion) {
 		return nil, fmt.Errorf("%s: run the release that wrote it: %w", path, err)
-	} else if err != nil || len(epochs) == 0 || epochs[0].Number != e.first || epochs[len(epochs)-1].Number != e.last {
-		return nil, fmt.Errorf("%s: %w", path, ErrDamaged)
+	} else if epochs, whole := decodeSegment(data, e.epochs()); err == nil && whole {
+		return epochs, nil
 	}
-	return epochs, nil
+	return nil, fmt.Errorf("%s: %w", path, ErrDamaged)
 }
 
 // Epochs returns an epoch, and any that follow it in the same object and that no other has more of.

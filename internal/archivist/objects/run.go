@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
 )
@@ -34,6 +33,10 @@ type Run struct {
 	// busyEnd is the epoch after the last that may have changed a record.
 	busyEnd uint64
 	scrubs  int // that are under way
+
+	// orphans has what lies in the parts of epochs whose segments are lost or damaged.
+	orphansMu sync.Mutex
+	orphans   map[name][]Change
 }
 
 type entry struct {
@@ -232,7 +235,7 @@ func (r *Run) put(ctx context.Context, s side, n name, data []byte) (err error) 
 }
 
 func (r *Run) putSegment(ctx context.Context, s side, epochs segment, lacking uint32) (name, error) {
-	data := codec.Append(nil, &epochs)
+	data := epochs.encode()
 	n := name{first: epochs[0].Number, last: epochs[len(epochs)-1].Number, lacking: lacking, hash: sha256.Sum256(data)}
 	if s == local && slices.ContainsFunc(epochs, func(e Epoch) bool { return len(e.Changes) > 0 }) {
 		r.mu.Lock()

@@ -3,6 +3,7 @@ package objects
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -24,25 +25,48 @@ const (
 // A segment is some epochs in a row.
 type segment []Epoch
 
-func (s *segment) Walk(c *codec.C) {
-	c.Magic(segmentMagic)
-	var before *Epoch
-	codec.Each(c, (*[]Epoch)(s), func(c *codec.C, e *Epoch) {
-		codec.Uint(c, &e.Number)
-		c.Bytes(&e.SignedRoot)
-		sameTable := before != nil && bytes.Equal(e.table, before.table)
-		if c.Bool(&sameTable); !sameTable {
-			c.Bytes(&e.table)
-		} else if before == nil {
-			c.Fail("the first epoch has no table")
-		} else if c.Decoding() {
-			e.table = before.table
+func (s segment) encode() []byte {
+	object := []byte(segmentMagic)
+	for i := range s {
+		e := &s[i]
+		table := piece{kind: tablePiece, epoch: e.Number, body: e.table}
+		if i > 0 && bytes.Equal(e.table, s[i-1].table) {
+			table.body = nil
 		}
-		if codec.List(c, &e.Changes); before != nil && e.Number != before.Number+1 {
-			c.Fail("epochs are not in a row")
+		object = table.appendTo(piece{kind: rootPiece, epoch: e.Number, body: e.SignedRoot}.appendTo(object))
+		for c, b := range e.blobs() {
+			object = blobPiece(e.Number, c, b).appendTo(object)
 		}
-		before = new(*e)
-	})
+	}
+	return object
+}
+
+// decodeSegment returns each of some epochs, with what an object has of it. It reports whether nothing seems to be missing.
+func decodeSegment(object []byte, epochs wire.Epochs) (s segment, whole bool) {
+	s, end, whole := make(segment, epochs.End-epochs.First), len(segmentMagic), true
+	for p := range piecesOf(object, end) {
+		_, follows := pieceAt(object, end)
+		if whole, end = whole && follows && epochs.Has(p.epoch), p.end; !epochs.Has(p.epoch) {
+			continue
+		}
+		i := p.epoch - epochs.First
+		switch b, isBlob := p.blob(); {
+		case isBlob:
+			s[i].Changes = p.addTo(s[i].Changes, b)
+		case p.kind == rootPiece:
+			s[i].SignedRoot = p.body
+		case p.kind == tablePiece && len(p.body) > 0:
+			s[i].table = p.body
+		case p.kind == tablePiece && i > 0:
+			s[i].table = s[i-1].table
+		default:
+			whole = false
+		}
+	}
+	for i := range s {
+		s[i].Number, whole = epochs.First+uint64(i), whole && s[i].SignedRoot != nil && s[i].table != nil
+	}
+	return s, whole && end == len(object)
 }
 
 // An Epoch is what a run has of one.
@@ -186,14 +210,6 @@ type Change struct {
 	Rows  []Blob
 }
 
-// Walk implements codec.Walker.
-func (ch *Change) Walk(c *codec.C) {
-	codec.Uint(c, &ch.Shard)
-	c.Bool(&ch.Whole)
-	ch.Pages.Walk(c)
-	codec.List(c, &ch.Rows)
-}
-
 // A Blob is some bytes, which lie in their segment or in a part.
 type Blob struct {
 	// From is the first key of some rows.
@@ -204,7 +220,7 @@ type Blob struct {
 	offset, end uint32
 }
 
-// Walk implements codec.Walker.
+// Walk implements codec.Walker. The data come last.
 func (b *Blob) Walk(c *codec.C) {
 	c.Bytes(&b.From)
 	if c.Bytes(&b.data); len(b.data) == 0 {
@@ -214,16 +230,23 @@ func (b *Blob) Walk(c *codec.C) {
 	}
 }
 
-// blobs returns all of an epoch's.
-func (e *Epoch) blobs() (all []*Blob) {
-	for i := range e.Changes {
-		c := &e.Changes[i]
-		all = append(all, &c.Pages)
-		for k := range c.Rows {
-			all = append(all, &c.Rows[k])
+// endAt has b stand for the same bytes in a part, where its piece has that end.
+func (b *Blob) endAt(end int) { b.offset, b.end, b.data = uint32(end-len(b.data)), uint32(end), nil }
+
+// blobs yields all of an epoch's, each with its change.
+func (e *Epoch) blobs() iter.Seq2[*Change, *Blob] {
+	return func(yield func(*Change, *Blob) bool) {
+		for i := range e.Changes {
+			c := &e.Changes[i]
+			more := yield(c, &c.Pages)
+			for k := 0; k < len(c.Rows) && more; k++ {
+				more = yield(c, &c.Rows[k])
+			}
+			if !more {
+				return
+			}
 		}
 	}
-	return all
 }
 
 func (e *Epoch) partName(b *Blob) name {

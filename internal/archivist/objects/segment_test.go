@@ -2,6 +2,8 @@ package objects
 
 import (
 	"bytes"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -11,15 +13,13 @@ import (
 func FuzzSegment(f *testing.F) {
 	table := codec.Append(nil, &Table{{Hi: []byte("m"), top: make([]byte, 64)}, {Number: 1, Lo: []byte("m"), Lacked: true}})
 	f.Add(table)
-	f.Add(codec.Append(nil, &segment{
+	f.Add(segment{
 		{Number: 7, table: table, Changes: []Change{{Pages: Blob{data: []byte{0, 0, 0}}, Rows: []Blob{{From: []byte("a"), end: 9}}}}},
 		{Number: 8, table: table},
-	}))
+	}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var epochs segment
-		if codec.Decode(data, &epochs) == nil {
-			epochs.parts()
-		}
+		epochs, _ := decodeSegment(data, wire.Epochs{First: 7, End: 9})
+		epochs.parts()
 		for _, e := range append(epochs, Epoch{table: data}) {
 			table, _ := e.Table()
 			for i := range table {
@@ -30,6 +30,35 @@ func FuzzSegment(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDamageCostsOnlyThePiecesThatItTouches(t *testing.T) {
+	const count = 6
+	var epochs segment
+	for i := range uint64(count) {
+		text := bytes.Repeat([]byte{'a' + byte(i)}, 20)
+		// A value may itself be an object.
+		rows := Blob{From: text, data: segment{{Number: count - 1 - i, SignedRoot: []byte("false"), table: []byte("false")}}.encode()}
+		epochs = append(epochs, Epoch{Number: i, SignedRoot: text, table: text, Changes: []Change{{Shard: 3, Pages: Blob{data: text}, Rows: []Blob{rows}}}})
+	}
+	object, all := epochs.encode(), wire.Epochs{End: count}
+	if got, whole := decodeSegment(object, all); !whole || !reflect.DeepEqual(got, epochs) {
+		t.Fatalf("got %v, whole %v", got, whole)
+	}
+	for at := len(segmentMagic); at < len(object); at++ {
+		flipped, zeroed := slices.Clone(object), slices.Clone(object)
+		flipped[at] ^= 0x81
+		clear(zeroed[at:min(at+64, len(zeroed))])
+		for _, test := range []struct {
+			object []byte
+			least  int
+		}{{flipped, count - 1}, {zeroed, count - 2}, {object[:at], (at - len(segmentMagic)) * count / (len(object) - len(segmentMagic))}} {
+			got, _ := decodeSegment(test.object, all)
+			if sound := slices.DeleteFunc(got, func(e Epoch) bool { return !reflect.DeepEqual(e, epochs[e.Number]) }); len(sound) < test.least {
+				t.Fatalf("damage at %d of %d leaves %d epochs, want %d", at, len(object), len(sound), test.least)
+			}
+		}
+	}
 }
 
 func FuzzName(f *testing.F) {

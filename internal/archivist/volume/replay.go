@@ -15,29 +15,31 @@ import (
 )
 
 // This file serves readers the epochs that a damaged index has lost, until those have been copied.
+// It passes over what the objects have lost too, so that fails only the pages whose digests or records it changed.
 
 // maxReplayBytes bounds the objects that a read goes through for a page. It is about what a damaged log can cost an index.
 const maxReplayBytes = 2 * maxMemTableBytes
 
-// A Replay gives an epoch from the last one that the index has, and the objects since. The methods are those of Volume.
+// A Replay gives an epoch from an earlier one that an index has, and the objects since. The methods are those of Volume.
 type Replay struct {
 	Objects
-	from uint64 // the first epoch to take from the objects
+	from uint64  // the first epoch to take from the objects
+	base *Volume // has the one before that, unless it is nil
 }
 
 // Replay refuses at once an epoch that is too far from what the index has.
 func (v *Volume) Replay(epoch uint64) (*Replay, error) {
-	r := &Replay{v.Remains(), v.first}
+	r := &Replay{Objects: v.Remains(), from: v.first}
 	_ = v.use(func(db *pebble.DB) error { // Without an index it begins at the first epoch.
 		found, err := v.findProgress(db)
-		if err == nil && found.End <= epoch {
-			r.from = found.End
+		if err == nil && v.first < found.End && found.End <= epoch {
+			r.from, r.base = found.End, v
 		}
 		return err
 	})
 	if err := v.run.List(r.ctx()); err != nil {
 		return nil, err
-	} else if v.run.Cost(wire.Epochs{First: r.from, End: epoch + 1}) > maxReplayBytes {
+	} else if segments, parts := v.run.Cost(wire.Epochs{First: r.from, End: epoch + 1}); segments+parts > maxReplayBytes {
 		return nil, errOnlyChanges(epoch)
 	}
 	return r, nil
@@ -56,7 +58,7 @@ func (r *Replay) List(epoch uint64, shard *wire.SealedShard) (*List, error) {
 		e, err := r.epoch(end - 1)
 		if err != nil {
 			return nil, err
-		} else if c := e.Change(shard.Shard); c != nil {
+		} else if c := e.Change(shard.Shard); c != nil && c.HasPages() {
 			edits, err := v.run.Pages(r.ctx(), e, c)
 			if err != nil {
 				return nil, err
@@ -80,28 +82,68 @@ func (r *Replay) List(epoch uint64, shard *wire.SealedShard) (*List, error) {
 }
 
 func (r *Replay) indexedList(shard uint32) (*List, error) {
-	if v := r.volume; r.from > v.first {
+	if v := r.base; v != nil {
 		layout, err := v.Layout(r.from - 1)
 		if err != nil {
 			return nil, err
 		} else if i := slices.IndexFunc(layout, func(s wire.SealedShard) bool { return s.Shard == shard }); i >= 0 {
-			return v.List(r.from-1, &layout[i])
+			if lacks, err := v.Lacks(r.from-1, shard); err != nil {
+				return nil, err
+			} else if !lacks {
+				return v.List(r.from-1, &layout[i])
+			}
 		}
 	}
 	return nil, errOnlyChanges(r.from)
 }
 
+// A shardChange is one in its epoch.
+type shardChange struct {
+	*objects.Change
+	epoch *objects.Epoch
+	keys  wire.KeyRange
+}
+
+// changes returns those of some keys up to an epoch, in order. One that has lost its table is taken to have the shards of the last.
+func (r *Replay) changes(epoch uint64, keys wire.KeyRange) (all []shardChange, _ error) {
+	_, last, err := r.at(epoch)
+	for at := r.from; at <= epoch && err == nil; at++ {
+		var e *objects.Epoch
+		if e, err = r.epoch(at); err != nil || len(e.Changes) == 0 {
+			continue
+		}
+		table, lost := e.Table()
+		if lost != nil {
+			table = last
+		}
+		for i := range table {
+			if s := &table[i]; keys.Overlaps(s.Lo, s.Hi) && e.Change(s.Number) != nil {
+				all = append(all, shardChange{e.Change(s.Number), e, wire.KeyRange{Lo: s.Lo, Hi: s.Hi}})
+			}
+		}
+	}
+	return all, err
+}
+
 // values returns the unchecked records of some keys.
 func (r *Replay) values(epoch uint64, keys wire.KeyRange) (map[string][]byte, error) {
-	v, all := r.volume, map[string][]byte{}
+	changes, err := r.changes(epoch, keys)
+	if err != nil {
+		return nil, err
+	}
+	return r.valuesAfter(changes, keys)
+}
+
+func (r *Replay) valuesAfter(changes []shardChange, keys wire.KeyRange) (map[string][]byte, error) {
+	all := map[string][]byte{}
 	apply := func(w *wire.Written) bool {
 		if all[string(w.Key)] = bytes.Clone(w.Value); w.Deleted {
 			delete(all, string(w.Key))
 		}
 		return true
 	}
-	for rest, more := keys, r.from > v.first; more; {
-		reply, err := v.Records(&wire.RecordsRequest{Pull: wire.Pull{Cut: wire.Mark{Epoch: r.from - 1}}, Ranges: []wire.KeyRange{rest}})
+	for rest, more := keys, r.base != nil; more; {
+		reply, err := r.base.Records(&wire.RecordsRequest{Pull: wire.Pull{Cut: wire.Mark{Epoch: r.from - 1}}, Ranges: []wire.KeyRange{rest}})
 		if err != nil {
 			return nil, err
 		}
@@ -110,22 +152,11 @@ func (r *Replay) values(epoch uint64, keys wire.KeyRange) (map[string][]byte, er
 		}
 		rest.Lo, more = reply.Next, len(reply.Next) > 0
 	}
-	for at := r.from; at <= epoch; at++ {
-		e, err := r.epoch(at)
-		var table objects.Table
-		if err == nil && len(e.Changes) > 0 {
-			table, err = e.Table()
+	for _, c := range changes {
+		if c.Whole {
+			maps.DeleteFunc(all, func(key string, _ []byte) bool { return c.keys.Has([]byte(key)) })
 		}
-		for i := 0; i < len(table) && err == nil; i++ {
-			if s := &table[i]; keys.Overlaps(s.Lo, s.Hi) && e.Change(s.Number) != nil {
-				c := e.Change(s.Number)
-				if c.Whole {
-					maps.DeleteFunc(all, func(key string, _ []byte) bool { return wire.KeyRange{Lo: s.Lo, Hi: s.Hi}.Has([]byte(key)) })
-				}
-				err = v.run.EachRow(r.ctx(), e, c, keys, apply)
-			}
-		}
-		if err != nil {
+		if err := r.volume.run.EachRow(r.ctx(), c.epoch, c.Change, keys, apply); err != nil {
 			return nil, err
 		}
 	}

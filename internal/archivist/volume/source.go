@@ -21,6 +21,11 @@ type Source interface {
 	Records(r *wire.RecordsRequest) (*wire.Records, error)
 }
 
+// A Lister is a Source other than an index.
+type Lister interface {
+	Pages(r *wire.PagesRequest) (*wire.PageEdits, error)
+}
+
 // Sources returns what has v's epochs, the surest first. An object is either right or refused.
 func (v *Volume) Sources() []Source {
 	if v.Damaged() {
@@ -86,6 +91,8 @@ func (o Objects) SignedRoot(epoch uint64) ([]byte, error) {
 	e, _, err := o.at(epoch)
 	if err != nil {
 		return nil, err
+	} else if len(e.SignedRoot) == 0 {
+		return nil, fmt.Errorf("the root of epoch %d: %w", epoch, objects.ErrDamaged)
 	}
 	return e.SignedRoot, nil
 }
@@ -135,7 +142,7 @@ func errOnlyChanges(epoch uint64) error {
 	return fmt.Errorf("%w, and its objects have only what epoch %d changed", ErrDamaged, epoch)
 }
 
-// Pages answers a request for a page list.
+// Pages implements Lister.
 func (o Objects) Pages(r *wire.PagesRequest) (*wire.PageEdits, error) {
 	e, err := o.epoch(r.Cut.Epoch)
 	if err != nil {
