@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,43 +22,46 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// BenchmarkSeal runs five sealers in one process, on the real clock and disk,
-// while all 8,192 shards change in every epoch. It reports the time from the
-// instant a seal is due until the last node's notice is sent. Messages among
-// sealers are encoded and decoded, but cross no socket. Run it with -benchtime 10x.
+// BenchmarkSeal runs five sealers of two cores each in one process, on the real clock and disk, while
+// all 8,192 shards change in every second. It reports the median milliseconds from the instant a seal
+// is due until it is proposed, committed and signed, and until half and all of the notices are sent.
+// Messages are encoded and decoded, but cross no socket. Give it twelve cores, and -benchtime 20x.
 func BenchmarkSeal(b *testing.B) {
-	for _, c := range []struct {
-		nodes int
-		lead  time.Duration // how long before the seal the attestations are sent
-	}{{16, time.Second}, {16, 100 * time.Millisecond}, {30000, time.Second}} {
-		b.Run(fmt.Sprintf("nodes=%d/attested=%v", c.nodes, c.lead), func(b *testing.B) {
-			r := newRegistry(b, scheme.Shape{Top: []int{32, 16, 16}, Lower: []int{2}}, 5, c.nodes, 8192)
-			f := newFleet(b, r)
-			var due time.Time
-			for settled := 0; settled < 3; { // Idle epochs show the rhythm.
-				sealed, _ := f.epoch(nil)
-				if due = due.Add(interval); sealed.Before(due) || sealed.Sub(due) > interval/4 {
-					due = sealed
-				}
-				if f.led() {
-					settled++
+	for _, nodes := range []int{246, 10000, 30000} {
+		b.Run(fmt.Sprintf("nodes=%d", nodes), func(b *testing.B) {
+			f := newFleet(b, newRegistry(b, scheme.Shape{Top: []int{32, 24, 16}, Lower: []int{2}}, 5, nodes, 8192))
+			for !f.led() {
+				f.epoch(false)
+			}
+			for range 4 {
+				f.epoch(true)
+			}
+			stages, epochs := map[string][]float64{}, 0.0
+			cpu, cuts, bytes := cpuTime(b), f.sealedCuts(), f.linkBytes.Load()
+			for ; b.Loop(); epochs++ {
+				for stage, after := range f.epoch(true) {
+					stages[stage] = append(stages[stage], after.Seconds()*1000)
 				}
 			}
-			var proposed, notified []float64
-			before := cpuTime(b)
-			for b.Loop() {
-				due = due.Add(interval)
-				sealed, last := f.epoch(func() { time.Sleep(time.Until(due.Add(-c.lead))) })
-				proposed, notified = append(proposed, sealed.Sub(due).Seconds()*1000), append(notified, last.Sub(due).Seconds()*1000)
+			for stage, times := range stages {
+				b.ReportMetric(slices.Sorted(slices.Values(times))[len(times)/2], stage)
 			}
-			b.ReportMetric(slices.Sorted(slices.Values(proposed))[len(proposed)/2], "ms-to-proposal")
-			b.ReportMetric(slices.Sorted(slices.Values(notified))[len(notified)/2], "ms-to-notices")
-			b.ReportMetric((cpuTime(b)-before).Seconds()*1000/float64(len(notified)), "cpu-ms/epoch")
-			b.ReportMetric(slices.Max(notified), "worst-ms")
-			b.ReportMetric(float64(f.sealedCuts())/float64(8192*len(notified)), "sealed-share")
+			b.ReportMetric(slices.Max(stages[allNotified]), "6-worst")
+			b.ReportMetric((cpuTime(b)-cpu).Seconds()*1000/epochs, "cpu-ms/epoch")
+			b.ReportMetric(float64(f.linkBytes.Load()-bytes)/1e6/epochs, "MB/epoch")
+			b.ReportMetric(float64(f.sealedCuts()-cuts)/8192/epochs, "sealed-share")
 		})
 	}
 }
+
+// The stages of a seal.
+const proposed, committed, signed, halfNotified, allNotified = "1-proposed", "2-committed", "3-signed", "4-half", "5-all"
+
+const (
+	sealerCores = 2
+	// Attestations come evenly between these times before a seal.
+	firstAttested, lastAttested = 600 * time.Millisecond, 30 * time.Millisecond
+)
 
 // cpuTime returns what the process has used: all five sealers, and the making of reports.
 func cpuTime(b *testing.B) time.Duration {
@@ -78,6 +81,11 @@ type fleet struct {
 	other   []wire.Commitment // a second state of each shard; they alternate
 	inbox   chan delivery
 	notices []*wire.Notice // the newest of each node
+	dueAt   time.Time      // when the last epoch was
+
+	linkBytes atomic.Int64 // among the sealers
+	timing    sync.Mutex
+	passed    map[string][]time.Time // by stage, since the attestations were sent
 
 	keeping   sync.Mutex
 	registers map[wire.Peer]*wire.Register
@@ -92,12 +100,13 @@ type delivery struct {
 func newFleet(b *testing.B, r *registry) *fleet {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &fleet{registry: r, ctx: ctx, inbox: make(chan delivery, 1<<17), notices: make([]*wire.Notice, len(r.genesis.Nodes))}
-	f.registers = map[wire.Peer]*wire.Register{}
+	f.registers, f.passed = map[wire.Peer]*wire.Register{}, map[string][]time.Time{}
 	for _, s := range r.genesis.Shards {
 		f.other = append(f.other, r.commitment(s.Shard, 1, true))
 	}
 	for _, info := range r.genesis.Sealers {
 		e := &liveEnv{fleet: f, id: info.ID, started: time.Now(), rand: rand.NewChaCha8([32]byte{byte(info.ID)}), events: make(chan func(), 1<<17)}
+		e.crowd = make(chan func(), 1<<17)
 		dir := b.TempDir()
 		err := sealer.Create(vfs.Default, dir, r.genesis)
 		if err == nil {
@@ -123,12 +132,18 @@ func newFleet(b *testing.B, r *registry) *fleet {
 
 func (f *fleet) tell(from wire.Peer, m wire.Message) {
 	e := f.sealers[from.Number()%len(f.sealers)]
-	e.Post(func() { e.sealer.Receive(from, m) })
+	e.crowd <- func() { e.sealer.Receive(from, m) }
+}
+
+func (f *fleet) pass(stage string) {
+	f.timing.Lock()
+	defer f.timing.Unlock()
+	f.passed[stage] = append(f.passed[stage], time.Now())
 }
 
 func (f *fleet) led() bool {
 	for _, s := range f.sealers[0].sealer.State().Shards {
-		if s.Primary == 0 {
+		if s != nil && s.Primary == 0 {
 			return false
 		}
 	}
@@ -137,53 +152,82 @@ func (f *fleet) led() bool {
 
 func (f *fleet) sealedCuts() (n uint64) {
 	for _, s := range f.sealers[0].sealer.State().Shards {
-		n += s.Cut.Seq
+		if s != nil {
+			n += s.Cut.Seq
+		}
 	}
 	return n
 }
 
-// epoch sends each node's report, with attestations after wait if that is set,
-// and returns when the next epoch was proposed and its last notice sent.
-func (f *fleet) epoch(wait func()) (proposed, last time.Time) {
-	reports := make([]*wire.Report, len(f.notices))
+// epoch sends each node's report of its health, and then its attestations if asked. It returns how
+// long after the next epoch was due that passed each stage.
+func (f *fleet) epoch(attest bool) map[string]time.Duration {
+	time.Sleep(time.Until(f.dueAt.Add(interval/2 - firstAttested)))
 	for i, n := range f.notices {
 		if n == nil {
 			continue
 		}
-		reports[i] = &wire.Report{Boot: 1, Epoch: n.Epoch, HasHealth: true}
-		for _, s := range n.Shards {
-			a := wire.Attestation{Shard: s.Shard, Generation: s.Generation, Judged: n.Epoch, Base: s.Cut, Head: wire.Position{Seq: s.Cut.Seq + 1}}
-			if a.Commitment = f.other[s.Shard]; s.Cut.Seq%2 == 1 {
-				a.Commitment = wire.Commitment(f.units[s.Shard])
-			}
-			if s.Primary != wire.Node(i+1) {
-				a.Terms = nil
-			}
-			if s.Primary == 0 {
-				reports[i].Complaints = append(reports[i].Complaints, wire.Complaint{Shard: s.Shard, Able: true})
-			} else if wait != nil {
-				reports[i].Attestations = append(reports[i].Attestations, a)
+		if attest {
+			time.Sleep(time.Until(f.dueAt.Add(interval/2 - firstAttested + (firstAttested-lastAttested)*time.Duration(i+1)/time.Duration(len(f.notices)))))
+			if r := f.attestations(wire.Node(i+1), n); r != nil {
+				f.tell(wire.Node(i+1), r)
 			}
 		}
 	}
-	if wait != nil {
-		wait()
-	}
-	for i, r := range reports {
-		if r != nil {
-			f.tell(wire.Node(i+1), r)
-		}
-	}
+	f.timing.Lock()
+	clear(f.passed)
+	f.timing.Unlock()
+	sent := make([]time.Time, len(f.notices))
 	var d delivery
-	for range f.notices {
+	for i := range sent {
 		d = <-f.inbox
-		f.notices[d.to.Number()-1] = d.notice
+		f.notices[d.to.Number()-1], sent[i] = d.notice, d.at
+		f.tell(d.to, healthReport(d.notice))
 	}
-	signed, err := verify.ParseSignedRoot(d.notice.SignedRoot)
+	root, err := verify.ParseSignedRoot(d.notice.SignedRoot)
 	if err != nil {
 		panic(err)
 	}
-	return signed.Time, d.at
+	f.dueAt = root.Time
+	f.timing.Lock()
+	defer f.timing.Unlock()
+	after := map[string]time.Duration{halfNotified: sent[len(sent)/2].Sub(f.dueAt), allNotified: d.at.Sub(f.dueAt)}
+	for stage, times := range f.passed {
+		if i, _ := slices.BinarySearchFunc(times, f.dueAt, time.Time.Compare); i < len(times) {
+			after[stage] = times[(i+len(times))/2].Sub(f.dueAt)
+		}
+	}
+	return after
+}
+
+func healthReport(n *wire.Notice) *wire.Report {
+	r := &wire.Report{Boot: 1, Epoch: n.Epoch, HasHealth: true}
+	for i := range n.Shards {
+		s := &n.Shards[i]
+		if r.Loads = append(r.Loads, wire.Load{Shard: s.Shard, SlotsUsed: 2}); s.Primary == 0 {
+			r.Complaints = append(r.Complaints, wire.Complaint{Shard: s.Shard, Able: true})
+		}
+	}
+	return r
+}
+
+// attestations returns a node's report of one more batch in each of its shards, or nil if it has none.
+func (f *fleet) attestations(node wire.Peer, n *wire.Notice) *wire.Report {
+	if len(n.Shards) == 0 {
+		return nil
+	}
+	r := &wire.Report{Boot: 1, Epoch: n.Epoch, Attestations: make([]wire.Attestation, len(n.Shards))}
+	for i := range n.Shards {
+		s, a := &n.Shards[i], &r.Attestations[i]
+		*a = wire.Attestation{Shard: s.Shard, Generation: s.Generation, Judged: n.Epoch, Base: s.Cut, Head: wire.Position{Seq: s.Cut.Seq + 1}, IDs: wire.Hash{1}}
+		if a.Commitment = f.other[s.Shard]; s.Cut.Seq%2 == 1 {
+			a.Commitment = wire.Commitment(f.units[s.Shard])
+		}
+		if s.Primary != node {
+			a.Terms = nil
+		}
+	}
+	return r
 }
 
 // A liveEnv is a machine.Env of goroutines and channels.
@@ -194,15 +238,25 @@ type liveEnv struct {
 	started time.Time
 	rand    *rand.ChaCha8
 	events  chan func()
+	crowd   chan func() // the nodes' messages, which other events overtake
+	buffer  []byte
 	links   [5]chan []byte
 }
 
 func (e *liveEnv) run() {
-	for tick := time.Tick(machine.TickInterval); e.ctx.Err() == nil; {
+	var earliest time.Duration
+	for timer := time.NewTimer(0); e.ctx.Err() == nil; timer.Reset(max(earliest, e.sealer.TickDue()) - e.Now()) {
+		crowd := e.crowd
+		if len(e.events) > 0 {
+			crowd = nil
+		}
 		select {
-		case <-tick:
+		case <-timer.C:
+			earliest = e.Now() + machine.TickInterval
 			e.sealer.Tick()
 		case f := <-e.events:
+			f()
+		case f := <-crowd:
 			f()
 		}
 	}
@@ -220,19 +274,27 @@ func (e *liveEnv) Rand() *rand.ChaCha8   { return e.rand }
 func (e *liveEnv) Log() *slog.Logger     { return slog.New(slog.DiscardHandler) }
 func (e *liveEnv) Learn([]wire.PeerInfo) {}
 func (e *liveEnv) Abandon(wire.Peer)     {}
-func (e *liveEnv) Cores() int            { return runtime.GOMAXPROCS(0) }
+func (e *liveEnv) Cores() int            { return sealerCores }
 func (e *liveEnv) Post(f func())         { e.events <- f }
 func (e *liveEnv) Fail(err error)        { panic(err) }
 
 func (e *liveEnv) Send(to wire.Peer, m wire.Message) {
-	data := wire.Append(nil, m)
+	e.buffer = wire.Append(e.buffer[:0], m)
 	switch m := m.(type) {
+	case *wire.Consensus:
+		if len(m.Raft) > 1000 {
+			e.pass(proposed)
+		}
+	case *wire.RootSignature:
+		e.pass(signed)
 	case *wire.BootIs:
 		e.tell(to, &wire.Report{Boot: 1, Epoch: wire.NoEpoch})
 	case *wire.Notice:
 		e.inbox <- delivery{to, m, time.Now()}
 	}
-	if !to.IsSealer() {
+	if to.IsSealer() && keeper.IsRequest(m) {
+		e.pass(committed)
+	} else if !to.IsSealer() {
 		e.keep(to, m)
 		return
 	}
@@ -247,7 +309,8 @@ func (e *liveEnv) Send(to wire.Peer, m wire.Message) {
 			}
 		})
 	}
-	*link <- data
+	e.linkBytes.Add(int64(len(e.buffer)))
+	*link <- slices.Clone(e.buffer)
 }
 
 // keep answers for a keeper, whose disk takes no time.
@@ -284,10 +347,11 @@ func (*liveEnv) Sleep(d time.Duration) { time.Sleep(d) }
 
 func (e *liveEnv) Parallel(n int, f func(int)) {
 	var all sync.WaitGroup
-	for core := range min(n, e.Cores()) {
+	var taken atomic.Int64
+	for range min(n, e.Cores()) {
 		all.Go(func() {
-			for i := core; i < n; i += e.Cores() {
-				f(i)
+			for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+				f(i - 1)
 			}
 		})
 	}

@@ -76,10 +76,10 @@ func TestEpochsAreLookedUpOnlyInATurn(t *testing.T) {
 func BenchmarkPastEpoch(b *testing.B) {
 	f := newFleet(b, newRegistry(b, scheme.Shape{Top: []int{32, 16, 16}, Lower: []int{2}}, 3, 16, 8192))
 	for !f.led() {
-		f.epoch(nil)
+		f.epoch(false)
 	}
 	for range 3 {
-		f.epoch(func() {})
+		f.epoch(true)
 	}
 	s := f.sealers[0].sealer
 	for _, all := range []bool{true, false} {
