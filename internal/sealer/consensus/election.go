@@ -32,8 +32,17 @@ func (r *Replica) campaign() {
 	if r.timing.campaignIn(retryTimeout, retrySpread); r.diskStalled() {
 		return
 	}
+	r.group.yielding = false
 	if err := r.group.raft.Campaign(); err != nil {
 		r.env.Log().Debug("cannot campaign", "error", err)
+	}
+}
+
+// yieldTo follows a pre-vote that this sealer has granted. Two whose campaigns have crossed would both go on to split the real
+// vote, so the higher seat gives its own up. It does that once in a term, since the other may be unable to hear.
+func (r *Replica) yieldTo(candidate uint64) {
+	if g := r.group; g.role == raft.StatePreCandidate && seatOf(candidate) < seatOf(g.id) && g.yieldedIn != g.term() {
+		g.yielding, g.yieldedIn = true, g.term()
 	}
 }
 

@@ -63,6 +63,9 @@ type group struct {
 	appliedTerm     uint64
 	swapping        bool // this leader has proposed a swap that it has not applied
 
+	yielding  bool   // it has given up its last campaign
+	yieldedIn uint64 // the term in which it last did that
+
 	inheritance inheritance
 
 	// A leader has these for each member.
@@ -184,6 +187,10 @@ func (r *Replica) hearRaft(from wire.Peer, c *wire.Consensus) {
 		if r.loyal(m.GetFrom()) {
 			return
 		}
+	case raftpb.MsgPreVoteResp:
+		if g.yielding && !m.GetReject() {
+			return
+		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.term() {
 			r.timing.follow(seatOf(m.GetFrom()))
@@ -298,6 +305,9 @@ func (r *Replica) continueFrom(m wire.LogMark, state []byte) error {
 // deliver passes on a message that Raft made.
 func (r *Replica) deliver(m *raftpb.Message) {
 	g, seat := r.group, seatOf(m.GetTo())
+	if m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() {
+		r.yieldTo(m.GetTo())
+	}
 	switch {
 	case m.GetTo() == g.id:
 		r.guard(func() { r.step(m) })
