@@ -344,10 +344,17 @@ func BenchmarkSealer(b *testing.B) {
 	var first, check, update, open, onNodes stopwatch
 	var top *commitment.Top
 	first.time(1, func() { top = commitment.NewTop(f.params, deedKeys).Update(changes) })
+	for i := range changes {
+		changes[i].SameRange = true
+	}
 	for b.Loop() {
 		var bad []int
 		var openings []commitment.Opening
-		check.time(1, func() { bad = f.checker.CheckReports(shards, reports, random) })
+		check.time(1, func() {
+			for at := 0; at < inUse; at += 1024 { // The leader checks them as they come.
+				bad = append(bad, f.checker.CheckReports(shards[at:at+1024], reports[at:at+1024], random)...)
+			}
+		})
 		update.time(1, func() { top = top.Update(changes) })
 		open.time(1, func() { openings = top.Open(shards) })
 		var tops []commitment.SealedTop

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // reportsAtOnce bounds the scratch memory of a check, which takes a few kilobytes for each.
@@ -107,14 +107,11 @@ func (e *equation) include(random *rand.ChaCha8, n, first, end int, row func(i i
 	b.run()
 }
 
-// randomWeights returns n independent 128-bit numbers.
+// randomWeights returns n independent weights, each one of 2^128. Two short halves take fewer additions than one long number.
 func randomWeights(random *rand.ChaCha8, n int) []Scalar {
-	const weightBytes = 16
 	weights := make([]Scalar, n)
-	var wide [fr.Bytes]byte
 	for i := range weights {
-		_, _ = random.Read(wide[fr.Bytes-weightBytes:]) // It never fails.
-		weights[i].SetBytes(wide[:])
+		weights[i] = scheme.FromWords(random.Uint64(), random.Uint64())
 	}
 	return weights
 }

@@ -15,11 +15,12 @@ type sumSet struct {
 	sumsTo       []*Point
 	smalls       []curve.SmallSum
 	smallsTo     []*Point
+	lists        [][]Point
+	listsTo      []*Point
 	combed       combSums
 	byFixedBases fixedBaseSums
 	arena        []Point    // what room has given out
 	differences  difference // what diff has given out
-	ones         []int64
 	out          []Point
 }
 
@@ -44,10 +45,7 @@ func (b *sumSet) total(to *Point, points []Point) {
 		*to = points[0]
 		return
 	}
-	for len(b.ones) < len(points) {
-		b.ones = append(b.ones, 1)
-	}
-	b.weigh(to, points, b.ones[:len(points)])
+	b.lists, b.listsTo = append(b.lists, points), append(b.listsTo, to)
 }
 
 // add arranges for *to += p.
@@ -69,7 +67,7 @@ func (b *sumSet) room(n int) []Point {
 
 // run computes what was arranged, and leaves b empty.
 func (b *sumSet) run() {
-	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls), len(b.combed.sums), len(b.byFixedBases.sums)))
+	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls), len(b.lists), len(b.combed.sums), len(b.byFixedBases.sums)))
 	out := b.out[:cap(b.out)]
 	b.combed.run(out)
 	b.byFixedBases.run(out)
@@ -85,6 +83,13 @@ func (b *sumSet) run() {
 			*to = out[i]
 		}
 	}
+	if len(b.lists) > 0 {
+		curve.Totals(out[:len(b.lists)], b.lists)
+		for i, to := range b.listsTo {
+			*to = out[i]
+		}
+	}
+	b.lists, b.listsTo = emptied(b.lists), emptied(b.listsTo)
 	b.arena, b.differences = b.arena[:0], difference{b.differences.slots[:0], b.differences.deltas[:0]}
 	b.sums, b.sumsTo, b.smalls, b.smallsTo = emptied(b.sums), emptied(b.sumsTo), emptied(b.smalls), emptied(b.smallsTo)
 }

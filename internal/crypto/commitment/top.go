@@ -34,6 +34,8 @@ type TopChange struct {
 	Report Report
 	// Unused, with a zero Report, takes the number out of the root.
 	Unused bool
+	// SameRange says that the Top has this range already, which spares hashing it.
+	SameRange bool
 }
 
 // NewTop returns the sums of a registry in which no shard number is in use.
@@ -99,7 +101,9 @@ func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *
 	deeds := make([]Scalar, len(t.deeds))
 	parallel(len(parts), func(i int) {
 		for _, shard := range parts[i] {
-			if !last[shard].Unused {
+			if last[shard].SameRange {
+				deeds[shard] = t.deeds[shard]
+			} else if !last[shard].Unused {
 				deeds[shard] = t.params.Deed(last[shard].Lo, last[shard].Hi)
 			}
 		}

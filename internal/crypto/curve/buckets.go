@@ -45,14 +45,14 @@ type buckets struct {
 	window []int32
 	digits []digit
 	// The totals of rows and columns are the terms of the short sum.
-	totals       []Point
-	totalWeights []weight
+	terms       []Point
+	termWeights []weight
 }
 
 // condense returns few terms, with sparse weights, that have the same sum as
 // the given ones. They are valid until the next call.
 func (b *buckets) condense(points []Point, weights []weight, weightBits int) ([]Point, []weight) {
-	b.totals, b.totalWeights = b.totals[:0], b.totalWeights[:0]
+	b.terms, b.termWeights = b.terms[:0], b.termWeights[:0]
 	b.pool = append(b.pool[:1], points...)
 	if weightBits > maxUnsplitBits {
 		weights = b.splitTerms(weights)
@@ -70,7 +70,7 @@ func (b *buckets) condense(points []Point, weights []weight, weightBits int) ([]
 		b.settle()
 		b.totalGrids(first, count, width)
 	}
-	return b.totals, b.totalWeights
+	return b.terms, b.termWeights
 }
 
 // splitTerms appends ω times each point to the pool, and returns the weights
@@ -129,7 +129,32 @@ func (b *buckets) totalGrids(firstWindow, count, width int) {
 			size = (size - columns) * columns
 		}
 		if r := b.held[firstTotal+i]; r != 0 {
-			b.totals, b.totalWeights = append(b.totals, r.in(b.pool)), append(b.totalWeights, shiftedWeight(uint64(size), (firstWindow+window)*width))
+			b.terms, b.termWeights = append(b.terms, r.in(b.pool)), append(b.termWeights, shiftedWeight(uint64(size), (firstWindow+window)*width))
 		}
+	}
+}
+
+// totalsAtOnce is how many points of Totals share their inversions, and stay in the processor's cache.
+const totalsAtOnce = 2048
+
+// totals is Totals.
+func (b *buckets) totals(out []Point, lists [][]Point) {
+	for len(lists) > 0 {
+		b.reset(1)
+		b.digits = b.digits[:0]
+		n := 0
+		for ; n < len(lists) && len(b.pool) < totalsAtOnce; n++ {
+			for i := range lists[n] {
+				if p := &lists[n][i]; !p.X.IsZero() {
+					b.digits, b.pool = append(b.digits, digitOf(n, refTo(len(b.pool)))), append(b.pool, *p)
+				}
+			}
+		}
+		b.drop(b.digits, b.open(n), 0)
+		b.settle()
+		for i, r := range b.held {
+			out[i] = r.in(b.pool)
+		}
+		out, lists = out[n:], lists[n:]
 	}
 }

@@ -56,6 +56,13 @@ func SmallSums(out []Point, sums []SmallSum) {
 	withWorkspace(termsOf(sums, func(s *SmallSum) int { return len(s.Points) }), func(w *workspace) { w.smallSums(out, sums) })
 }
 
+// Totals sets out[i] to the sum of lists[i]. out must not overlap them.
+func Totals(out []Point, lists [][]Point) {
+	w := workspaces.Get()
+	w.buckets.totals(out, lists)
+	workspaces.Put(w)
+}
+
 // Add returns p + q.
 func Add(p, q *Point) Point {
 	w := workspaces.Get()

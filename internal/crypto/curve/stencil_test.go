@@ -50,6 +50,28 @@ func TestStencilEqualsSmallSums(t *testing.T) {
 	})
 }
 
+func TestTotalsEqualTheLibrarys(t *testing.T) {
+	eachKernel(t, func(t *testing.T, w *workspace, s *source) {
+		for _, points := range [][]Point{s.points(40), s.relatedPoints()} {
+			lists := [][]Point{nil, draw(s, points, totalsAtOnce+1)}
+			for range 400 {
+				lists = append(lists, draw(s, points, s.IntN(20)))
+			}
+			got := make([]Point, len(lists))
+			w.buckets.totals(got, lists)
+			for i, list := range lists {
+				var sum Jacobian
+				for j := range list {
+					sum.AddMixed(&list[j])
+				}
+				if want := *new(Point).FromJacobian(&sum); got[i] != want {
+					t.Fatalf("list %d of %d points: got %v, want %v", i, len(list), &got[i], &want)
+				}
+			}
+		}
+	})
+}
+
 func TestAddEqualsTheLibrarys(t *testing.T) {
 	points := newSource(2).relatedPoints()
 	for _, p := range points {

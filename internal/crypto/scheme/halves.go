@@ -20,6 +20,12 @@ var lambda = func() (l Scalar) {
 // FromHalves returns x + lambda*y.
 func FromHalves(x, y *Scalar) (k Scalar) { return *k.Mul(y, &lambda).Add(&k, x) }
 
+// FromWords is FromHalves for short halves.
+func FromWords(x, y uint64) Scalar {
+	k, high := Scalar{x}, Scalar{y}
+	return *k.Mul(&k, &wordFactor).Add(&k, high.Mul(&high, &lambdaWordFactor))
+}
+
 // halfBytes is the length of each half of a HashToScalar result.
 const halfBytes = 13
 
