@@ -1180,7 +1180,7 @@ guard "the test for an earlier cut of an absorbed shard" internal/sealer/ledger 
 	internal/sealer/ledger/merge.go ' && right.Cut.Seq == left.Absorbs.Seq' ''
 
 guard "the test for a cut of an absorbed shard in the same seal" internal/sealer/ledger TestACutOfTheAbsorbedShard \
-	internal/sealer/ledger/seal.go ' || yields(old, cut, e.Cuts)' ''
+	internal/sealer/ledger/seal.go ' || yields(old, cut, cuts)' ''
 
 guard "the keeping of an absorbed shard for a pin" internal/testing/sim TestM5AnAbsorbedShardKeeps \
 	internal/sealer/ledger/merge.go ' && !s.ProvesAny(shard.FirstEpoch, shard.AbsorbedEpoch)' ''

@@ -5,9 +5,11 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/foresight"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/keepers"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file is what the log calls. It applies entries to the ledger, and tells the parts what they changed.
@@ -18,28 +20,33 @@ type replicated Sealer
 func (r *replicated) Restore(snapshot []byte) (err error) {
 	s := (*Sealer)(r)
 	s.stirred = true
+	s.seer.Forget()
 	if s.ledger, err = ledger.Restore(s.amendments.Key().Params(), snapshot); err != nil {
 		return err
 	}
 	if err := s.followLedger(); err != nil {
 		return err
 	}
-	s.sealedEpoch()
+	s.sealedEpoch(foresight.EpochOf(s.ledger))
 	return nil
 }
 
 func (r *replicated) Apply(data []byte) error {
 	s := (*Sealer)(r)
-	var entry ledger.Entry
-	if err := codec.Decode(data, &entry); err != nil {
+	entry, err := s.seer.Next(data)
+	if err != nil {
 		return err
 	}
 	if s.ledger == nil {
 		return errors.New("sealer: an entry came before any snapshot")
 	}
 	s.stirred = true
+	if len(entry.Staged) > 0 { // No part need look at its shards again.
+		entry.Take(s.ledger)
+		return nil
+	}
 	s.noteGrants(entry.Grants)
-	effects := s.ledger.Apply(&entry)
+	effects, sealed := entry.Take(s.ledger)
 	if err := s.followLedger(); err != nil {
 		return err
 	}
@@ -59,9 +66,19 @@ func (r *replicated) Apply(data []byte) error {
 	if s.current {
 		s.keepers.Count(s.ledger.Committee)
 	}
-	s.sealedEpoch()
-	s.views.Build(s.home.Wanted, s.show)
+	s.sealedEpoch(sealed)
 	return nil
+}
+
+// foresee starts on the epoch that is on its way through the log.
+func (s *Sealer) foresee() {
+	if !s.current {
+		return
+	}
+	if e, seal := s.seer.Look(s.ledger, s.log.Unapplied()); seal != nil {
+		s.views.Foresee(e.State, seal.Interim)
+		s.env.Go(machine.Urgent, func() { e.Stated() }, func() {})
+	}
 }
 
 // followLedger tells the parts that the ledger has changed, or is another.
@@ -82,8 +99,8 @@ func (s *Sealer) followLedger() error {
 
 // sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
 // the log has committed (R4).
-func (s *Sealer) sealedEpoch() {
-	sealed := s.ledger.Freeze()
+func (s *Sealer) sealedEpoch(e foresight.Epoch) {
+	sealed := e.State
 	s.clock.Sealed(sealed.Epoch, sealed.UnixMilli)
 	s.lastSealed.Store(sealed)
 	s.views.Sealed(sealed, s.interim)
@@ -92,7 +109,7 @@ func (s *Sealer) sealedEpoch() {
 	if s.current {
 		s.archiving.Sealed(sealed)
 	}
-	s.doSigning(0, s.signing.Sign(sealed.Head, sealed.Stated(), s.env.Now()))
+	s.doSigning(0, s.signing.Sign(sealed.Head, e.Stated(), s.env.Now()))
 }
 
 func (r *replicated) Committee() keeper.Committee { return r.ledger.Committee }

@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/crosscheck"
 	"github.com/shardroot/shardroot/internal/sealer/failover"
+	"github.com/shardroot/shardroot/internal/sealer/foresight"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/home"
 	"github.com/shardroot/shardroot/internal/sealer/keepers"
@@ -76,6 +77,7 @@ type Sealer struct {
 	oldSteps  steps.Old
 
 	log    *consensus.Replica
+	seer   foresight.Seer
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
 	// current is the log's Current, as of the last step.
 	current bool
@@ -209,6 +211,7 @@ func (s *Sealer) Tick() {
 	if s.proposer.Flush() {
 		s.reviewKeepers()
 		s.proposer.Pace()
+		s.step()
 	}
 	s.callLeader()
 	s.chronicler.Backfill(s.others)
@@ -233,6 +236,7 @@ func (s *Sealer) step() {
 		s.show()
 	}
 	s.outbox.Flush(s.log.Leader(), s.env.Now(), s.toLeader)
+	s.foresee()
 	s.views.Build(s.home.Wanted, s.show)
 	// A sealer that trails leaves its nodes to another.
 	if s.home.Due() && !s.presence.Trails(s.log.Leader(), s.interval(), s.env.Now()) {

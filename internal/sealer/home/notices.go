@@ -39,8 +39,9 @@ func (h *Home) Show(e *view.Epoch) {
 	}
 }
 
-// noticesAtOnce bounds how long the first notices wait for the last, and how long sending them holds up the loop.
-const noticesAtOnce = 512
+// One job makes at most so many notices, of about so many shards in all. That bounds how
+// long the first wait for the last, and how long sending them holds up the loop.
+const noticesAtOnce, shardsAtOnce = 256, 768
 
 // Due reports whether Notify has anything to start.
 func (h *Home) Due() bool { return !h.notifying && len(h.due) > 0 }
@@ -72,15 +73,16 @@ func (h *Home) Notify() {
 	e := h.shown
 	var nodes []*ledger.Node
 	var revocations []uint64
-	some := h.due[:min(len(h.due), noticesAtOnce)]
-	for _, g := range some {
+	for shards := 0; len(h.due) > 0 && len(nodes) < noticesAtOnce && shards < shardsAtOnce; h.due = h.due[1:] {
+		g := h.due[0]
 		if g.due = false; h.owes(g) && !h.sendsRevoked(g, e.State.Revoked) {
 			g.next, g.notified = e.State.Epoch+1, h.env.Now()
 			nodes = append(nodes, e.State.Node(g.node))
+			shards += len(nodes[len(nodes)-1].Holds)
 			revocations = append(revocations, min(g.revocations, uint64(len(e.State.Revoked))))
 		}
 	}
-	h.due, h.notifying = h.due[len(some):], true
+	h.notifying = true
 	out := make([]*wire.Notice, len(nodes))
 	h.env.Go(machine.Urgent, func() {
 		var wanted []uint32
@@ -96,6 +98,7 @@ func (h *Home) Notify() {
 		h.env.Parallel(len(groups), func(i int) { wire.SignNotices(h.config.Origin, h.config.Signer, groups[i]) })
 	}, func() {
 		h.notifying = false
+		h.Notify() // The next are made while these are sent.
 		now, guessed := h.config.Time()
 		uptime, age := h.env.Uptime(), now.Sub(time.UnixMilli(e.State.UnixMilli))
 		for i, n := range nodes {

@@ -24,6 +24,8 @@ type Entry struct {
 	Seal          *Seal
 	Reliefs       []FirstCaches
 	Committee     *keeper.Committee // as in Committee.After
+	// Staged are cuts that the next seal may name. An entry with any does nothing else.
+	Staged []StagedCut
 
 	format  release.Format // in which it was read
 	earlier bool           // it was read in a version before the fifth, and keeps the rules of that
@@ -85,7 +87,13 @@ func (e *Entry) Walk(c *codec.C) {
 			c.Bool(&e.Seal.Cuts[i].Merges)
 		}
 	}
+	if release.Six.In(c) {
+		if codec.List(c, &e.Staged); len(e.Staged) > 0 && (e.Seal != nil || e.Committee != nil) {
+			c.Fail("staged cuts come with a seal or a committee")
+		}
+	}
 	if release.Six.In(c) && e.Seal != nil {
+		e.Seal.Staged.Walk(c)
 		e.Seal.walkStating(c)
 	}
 }
@@ -167,6 +175,8 @@ type Seal struct {
 	// Interim says that it comes between two regular seals, and so counts for no time.
 	Interim bool
 	Cuts    []Cut
+	// Staged names the shards whose staged cuts count among Cuts.
+	Staged  wire.Bitmap
 	Changes []Change
 	SealTerms
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -150,6 +151,16 @@ func (l *Ledger) Freeze() *State {
 	return &frozen
 }
 
+// Fork returns a copy to which e can be applied while l stays as it is. It returns nil if e has
+// an amendment, which may change the set of revocations in place.
+func (l *Ledger) Fork(e *Entry) *Ledger {
+	if !reflect.ValueOf(&e.Amendment).Elem().IsZero() {
+		return nil
+	}
+	l.sharedShards, l.sharedNodes = true, true
+	return new(*l)
+}
+
 // Effects say which parts of an Entry were applied.
 type Effects struct {
 	Granted []uint32 // shards
@@ -161,6 +172,10 @@ type Effects struct {
 func (l *Ledger) Apply(e *Entry) Effects {
 	l.earlier = e.earlier
 	l.enter(e.format)
+	if len(e.Staged) > 0 {
+		l.stage(e.Staged)
+		return Effects{}
+	}
 	effects := Effects{Refusal: l.amendOnce(&e.Amendment)}
 	for _, r := range e.Registrations {
 		if n := l.Node(r.Node); n != nil && n.Standing != Gone && r.Boot != 0 && r.Boot != n.Boot && r.Replaces == n.Boot {

@@ -124,7 +124,7 @@ func (s *State) mergeStands(left *Shard) bool {
 }
 
 // yields reports whether a cut that fits is a merge, of a shard that has a cut of its own in the seal.
-func yields(left *Shard, cut *Cut, all []Cut) bool {
+func yields(left *Shard, cut *Cut, all []*Cut) bool {
 	for i := 0; cut.Merges && i < len(all); i++ {
 		if all[i].Shard == left.Absorbs.Shard {
 			return true

@@ -14,22 +14,25 @@ import (
 
 // seal makes the next epoch. Shards without a fitting cut are carried forward (R3).
 func (l *Ledger) seal(e *Seal) {
+	cuts := l.takeCuts(e)
 	before := *l.Freeze()
 	l.Epoch++
 	l.countSeal(e.Interim)
 	l.ageArchivedLeases(e.Interim)
 	l.holdWindow(before.WindowStart(), e.Interim)
 	// The root moves by what each cut adds and removes, in one batched sum.
-	sum := curve.SmallSum{Points: make([]bn254.G1Affine, 0, 1+2*len(e.Cuts))}
-	add := func(p bn254.G1Affine, weight int64) {
-		sum.Points, sum.Weights = append(sum.Points, p), append(sum.Weights, weight)
+	sum := make([]bn254.G1Affine, 0, 1+2*len(cuts))
+	add := func(p bn254.G1Affine, sign int) {
+		if sign < 0 {
+			p.Y.Neg(&p.Y)
+		}
+		sum = append(sum, p)
 	}
 	add(l.Sum, 1)
-	seconds := l.secondsFit(e.Cuts)
-	for i := range e.Cuts {
-		cut := &e.Cuts[i]
+	seconds := l.secondsFit(cuts)
+	for _, cut := range cuts {
 		old := l.Shard(cut.Shard)
-		if old == nil || old.CutEpoch == l.Epoch || !l.fits(old, cut) || yields(old, cut, e.Cuts) {
+		if old == nil || old.CutEpoch == l.Epoch || !l.fits(old, cut) || yields(old, cut, cuts) {
 			continue
 		}
 		next := *old
@@ -66,7 +69,7 @@ func (l *Ledger) seal(e *Seal) {
 		add(l.deeds(&next, child), 1)
 	}
 	var out [1]bn254.G1Affine
-	curve.SmallSums(out[:], []curve.SmallSum{sum})
+	curve.Totals(out[:], [][]bn254.G1Affine{sum})
 	l.Sum = out[0]
 	l.Head = before.next(l.Sum.Bytes(), e)
 	for i := range e.Changes {

@@ -42,9 +42,8 @@ func (s *State) walkOffers(c *codec.C) {
 
 // secondsFit reports whether every cut that has a second outcome will be sealed. The log does not
 // say which transactions join which shards, so without one of them any other could show half of one.
-func (l *Ledger) secondsFit(cuts []Cut) bool {
-	for i := range cuts {
-		cut := &cuts[i]
+func (l *Ledger) secondsFit(cuts []*Cut) bool {
+	for i, cut := range cuts {
 		if i > 0 && cut.Shard <= cuts[i-1].Shard {
 			return false
 		}

@@ -104,6 +104,8 @@ type State struct {
 	Pinned       []wire.Pin
 	Pins         []uint64 // the epochs in Pinned, ascending
 
+	staged []*StagedCut // by shard number, unless nil; it is replaced and never changed
+
 	Archiving
 	Stating
 	Histories wire.Histories
@@ -236,6 +238,7 @@ func (s *State) Walk(c *codec.C) {
 	}
 	if release.Six.In(c) {
 		s.Stating.Walk(c)
+		s.walkStaged(c)
 	}
 }
 

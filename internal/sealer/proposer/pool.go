@@ -41,6 +41,8 @@ type pool struct {
 	shards []shardCandidates
 	// count has the candidates beyond their shards' own. The pool is full once that reaches mostCandidates.
 	count, mostCandidates int64
+	// fresh counts the candidates that have come since the last call of unchecked.
+	fresh int
 }
 
 func newPool(shards int, memoryBytes int64) pool {
@@ -109,6 +111,7 @@ func (p *pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, jud
 	} else if len(candidates) >= ownCandidates {
 		p.count++
 	}
+	p.fresh++
 	c.Attestation = new(*a) // Otherwise it would keep all the others of its report.
 	p.shards[a.Shard].candidates, p.shards[a.Shard].seen = append(candidates, c), false
 }
@@ -147,6 +150,7 @@ func (p *pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (pri
 // unchecked returns the candidates that would be sealed now, if they were checked.
 // Each must then get a verdict.
 func (p *pool) unchecked(s *ledger.State) (candidates []*candidate) {
+	p.fresh = 0
 	for i, shard := range s.Shards {
 		if len(p.shards[i].candidates) == 0 || p.shards[i].seen {
 			continue
@@ -162,27 +166,34 @@ func (p *pool) unchecked(s *ledger.State) (candidates []*candidate) {
 // cuts returns the best checked cut of each shard that has one, by ascending number.
 // It leaves out those with a batch that was judged before judgedFrom.
 func (p *pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
-	cuts = make([]ledger.Cut, 0, len(s.Shards))
-	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
-	for i, shard := range s.Shards {
-		if len(p.shards[i].candidates) == 0 {
-			continue
+	cuts = make([]ledger.Cut, 0, len(s.Shards)-len(s.Spare))
+	for number := range uint32(len(s.Shards)) {
+		if cut, ok := p.cut(s, number); ok && cut.Judged >= judgedFrom {
+			cuts = append(cuts, cut)
 		}
-		c, backup := p.best(s, shard, true)
-		if c == nil || c.Judged < judgedFrom {
-			continue
-		}
-		assert.That(c.verdict == good, "only a candidate whose terms were checked is sealed")
-		cut := ledger.Cut{
-			Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
-			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Judged: c.Judged, Date: c.Date, Merges: c.Merges,
-		}
-		if c.Split != nil {
-			cut.Split = &ledger.Split{Child: c.Split.Child, At: c.Split.At, Sums: sums(&c.Split.Commitment)}
-		}
-		cuts = append(cuts, cut)
 	}
 	return cuts
+}
+
+// cut returns the best checked cut of a shard, if it has one.
+func (p *pool) cut(s *ledger.State, number uint32) (cut ledger.Cut, ok bool) {
+	if len(p.shards[number].candidates) == 0 {
+		return cut, false
+	}
+	c, backup := p.best(s, s.Shards[number], true)
+	if c == nil {
+		return cut, false
+	}
+	assert.That(c.verdict == good, "only a candidate whose terms were checked is sealed")
+	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
+	cut = ledger.Cut{
+		Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
+		Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Judged: c.Judged, Date: c.Date, Merges: c.Merges,
+	}
+	if c.Split != nil {
+		cut.Split = &ledger.Split{Child: c.Split.Child, At: c.Split.At, Sums: sums(&c.Split.Commitment)}
+	}
+	return cut, true
 }
 
 // awaitsDate reports whether a primary's cut waits for an epoch after the next.

@@ -81,6 +81,7 @@ type Proposer struct {
 	pending  ledger.Entry // what the next tick proposes
 
 	pool     pool
+	staging  staging
 	offers   offers.Book
 	checking bool
 	checkAt  time.Duration

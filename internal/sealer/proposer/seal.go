@@ -24,6 +24,8 @@ const (
 	// checks took, but between these parts of the gap between two seals.
 	leastCheckPart, mostCheckPart = 5, 2
 	checkAheadPause               = 80 * time.Millisecond
+	// A round also starts when earlyClaims have come, or in those parts lateClaims, so that little is left for the seal. A cut has three.
+	earlyClaims, lateClaims = 3 * 1024, 3 * 256
 	// minCheckBatch is the fewest reports that are worth a core and its pairings.
 	minCheckBatch = 256
 	// usualCutBytes sizes the buffer of a seal entry.
@@ -43,7 +45,8 @@ func (p *Proposer) pace() {
 		if now >= o.BeatAt-interval/planAheadPart {
 			p.planAhead()
 		}
-		if now >= max(o.NextAt-checkAhead, p.checkAt) {
+		late := now >= o.NextAt-checkAhead
+		if p.stage(); late && (now >= p.checkAt || p.pool.fresh >= lateClaims) || p.pool.fresh >= earlyClaims {
 			p.checkAt = now + checkAheadPause
 			p.check(p.pace)
 		} else if now >= max(o.NextAt-gap*2/3, p.checkAt) && p.offers.Any() {
@@ -80,6 +83,7 @@ func (p *Proposer) check(then func()) {
 		p.checking, p.checkTime = false, p.checkTime+p.env.Now()-startedAt
 		for _, c := range candidates {
 			c.verdict = good
+			p.staged().await(c)
 		}
 		for _, c := range slices.Concat(failed...) {
 			p.pool.reject(c)
@@ -138,7 +142,8 @@ func (p *Proposer) propose(seal *ledger.Seal, o cadence.Outlook) bool {
 	p.config.Clock.Date(seal, &p.ledger.State, now, o.Backdate)
 	p.config.Complete(seal)
 	p.offers.Choose(&p.ledger.State, seal, func(shard *ledger.Shard) bool { return p.config.Failover.Granting(shard, p.env.Now()) })
-	if !p.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
+	short := p.staged().abridge(seal)
+	if !p.log.Propose(codec.Append(make([]byte, 0, (1+len(short.Cuts))*usualCutBytes), &ledger.Entry{Seal: short})) {
 		return false
 	}
 	assert.That(p.proposed < seal.Epoch, "a leader proposes each epoch once in its term")

@@ -24,6 +24,8 @@ type Epoch struct {
 	SignedRoot []byte
 	Statement  signing.Statement
 	Lineages   func() map[uint32]wire.Lineage
+
+	committed bool
 }
 
 // Signatures has what a majority has signed of the newest epochs, as *signing.Collector documents it.
@@ -38,10 +40,10 @@ type Builder struct {
 	params scheme.Params
 	deeds  []bn254.G1Affine
 
-	sealed       *ledger.State // the newest that the log has committed
-	interim      bool
-	built, shown *Epoch
-	building     bool
+	// sealed is the newest that the log has committed, and foreseen may be the next. They have no View until they are built.
+	sealed, foreseen *Epoch
+	built, shown     *Epoch // the newest of those that are committed
+	building         bool
 }
 
 // NewBuilder takes the deed keys of the opening key's manifest.
@@ -50,30 +52,49 @@ func NewBuilder(env machine.Env, params scheme.Params, deeds []bn254.G1Affine) *
 }
 
 // Sealed takes the newest epoch.
-func (b *Builder) Sealed(state *ledger.State, interim bool) { b.sealed, b.interim = state, interim }
+func (b *Builder) Sealed(state *ledger.State, interim bool) {
+	if b.sealed, b.foreseen = b.foreseen, nil; b.sealed == nil || b.sealed.State != state {
+		b.sealed = &Epoch{State: state, Interim: interim}
+	}
+	if b.sealed.committed = true; b.sealed.View != nil {
+		b.built = b.sealed
+	}
+}
 
-// Build starts on the newest epoch, unless that or another is under way. It opens the shards
+// Foresee takes a state that Sealed will probably be given next. It is built, but shown only after that.
+func (b *Builder) Foresee(state *ledger.State, interim bool) {
+	b.foreseen = &Epoch{State: state, Interim: interim}
+}
+
+// Build starts on the newest epoch, or else on the foreseen one, unless a job is under way. It opens the shards
 // that wanted names, and then calls done on the loop.
 func (b *Builder) Build(wanted func(*ledger.State) []uint32, done func()) {
-	if b.building || b.sealed == nil || b.built != nil && b.built.State == b.sealed {
+	next := b.sealed
+	if next != nil && next.View != nil {
+		next = b.foreseen
+	}
+	if b.building || next == nil || next.View != nil {
 		return
 	}
-	next, previous, shards := &Epoch{State: b.sealed, Interim: b.interim}, b.built, wanted(b.sealed)
+	previous, shards := b.built, wanted(next.State)
 	b.building = true
+	var view *View
 	b.env.Go(machine.Urgent, func() {
 		if previous == nil {
 			previous = &Epoch{View: &View{Top: commitment.NewTop(b.params, b.deeds)}}
 		}
-		next.View = Derive(b.env, previous.View, next.State.Shards)
-		next.openings = next.Open(b.env, shards)
+		view = Derive(b.env, previous.View, next.State.Shards)
+		view.openings = view.Open(b.env, shards)
 	}, func() {
 		// The ledger moves the root by deltas, and the view adds it up afresh.
-		if next.Top.Root() != next.State.Sum {
+		if view.Top.Root() != next.State.Sum {
 			b.env.Fail(fmt.Errorf("epoch %d: the shards do not add up to the root; are the deed keys this registry's?", next.State.Epoch))
 			return
 		}
 		assert.That(b.building, "one view is built at a time")
-		b.building, b.built = false, next
+		if b.building, next.View = false, view; next.committed {
+			b.built = next
+		}
 		done()
 	})
 }
@@ -84,7 +105,7 @@ func (b *Builder) Building() bool { return b.building }
 // Show returns the epoch that was last built, once, as soon as a majority has signed it. Otherwise it returns nil.
 // The first that it returns is the newest that is sealed.
 func (b *Builder) Show(signatures Signatures) *Epoch {
-	if b.built == nil || b.built == b.shown || b.shown == nil && b.built.State != b.sealed {
+	if b.built == nil || b.built == b.shown || b.shown == nil && b.built != b.sealed {
 		return nil
 	}
 	e := *b.built

@@ -54,3 +54,36 @@ func TestShardsThatDoNotAddUpToTheRootEndTheSealer(t *testing.T) {
 		t.Error("the sealer goes on")
 	}
 }
+
+func TestAForeseenEpochIsBuiltAtOnceAndShownOnlyIfItIsTheOneSealed(t *testing.T) {
+	r, env := ledgertest.New(t), new(machinetest.Env)
+	b := view.NewBuilder(env, r.Setup.Params, r.Setup.Manifest.DeedKeys)
+	build := func() {
+		b.Build(first, func() {})
+		env.Run()
+	}
+	b.Sealed(r.Seal(), false)
+	build()
+	b.Show(signedUpTo(9))
+
+	foreseen := r.Seal()
+	b.Foresee(foreseen, true)
+	if build(); b.Show(signedUpTo(9)) != nil {
+		t.Fatal("it shows an epoch that is not committed")
+	}
+	b.Sealed(foreseen, true)
+	if e := b.Show(signedUpTo(9)); e == nil || e.State != foreseen || !e.Interim {
+		t.Fatalf("it shows %+v, want the foreseen epoch without another job", e)
+	}
+
+	sealed := r.Seal()
+	b.Foresee(new(*sealed), false)
+	b.Build(first, func() {})
+	b.Sealed(sealed, false)
+	if env.Run(); b.Show(signedUpTo(9)) != nil {
+		t.Fatal("it shows the state of an entry that was replaced")
+	}
+	if build(); b.Show(signedUpTo(9)).State != sealed {
+		t.Error("it does not show the sealed epoch")
+	}
+}

@@ -42,8 +42,11 @@ func Derive(env machine.Env, from *View, shards []*ledger.Shard) *View {
 		case shard == old:
 		case !shard.InRoot():
 			changes = append(changes, commitment.TopChange{Shard: uint32(i), Unused: true})
-		case !old.InRoot() || old.Data != shard.Data || !bytes.Equal(old.Lo, shard.Lo) || !bytes.Equal(old.Hi, shard.Hi):
+		case !old.InRoot() || !bytes.Equal(old.Lo, shard.Lo) || !bytes.Equal(old.Hi, shard.Hi):
 			changes = append(changes, TopChange(shard))
+		case old.Data != shard.Data:
+			changes = append(changes, TopChange(shard))
+			changes[len(changes)-1].SameRange = true
 		}
 	}
 	byStart := sync.OnceValue(func() []*ledger.Shard {

@@ -1,0 +1,3 @@
+# From a seal to its notices
+
+## What failed
