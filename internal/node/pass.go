@@ -78,21 +78,23 @@ func (n *Node) retire(s *shards.Shard) {
 }
 
 func (n *Node) sendToPeers() {
-	// A light node's batches wait for their terms, so that both wake the backup once. None is attested before it has left.
-	waits := n.peers.Light() && n.queue.Brief() && len(n.session.Report().Attestations) == 0
+	// A batch that has the time waits for its aids and terms, so that all wake the backup once. None is attested before it has left.
+	waits, holding := n.queue.Running() > 0 && n.schedule.Patient(), false
 	for _, p := range n.peers.All() {
-		if waits && n.links.Brief(p) {
-			continue
+		if waits && n.links.Uncomputed(p) {
+			holding = true
+		} else {
+			n.links.Flush(p)
 		}
-		n.links.Flush(p)
 		n.aids.Flush(p)
 		n.terms.Flush(p)
 	}
+	n.schedule.Holding(holding)
 }
 
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
-	if !n.schedule.Keeps(n.peers.Light() && n.signatures.Patient()) {
+	if !n.schedule.Keeps(n.signatures.Patient()) {
 		n.signatures.Start()
 	}
 	n.log.Start()

@@ -51,6 +51,9 @@ func (n *Node) review() {
 	n.reads.PeersAgree(n.peers.Agree())
 	n.queue.Review()
 	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
+	if n.log.Slow() || n.queue.Late() || n.recovery.Starting() || !n.peers.AllWell() {
+		n.schedule.Hurry()
+	}
 	n.links.Review()
 	n.aids.Review()
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2

@@ -76,7 +76,7 @@ func (n *Node) connectWrites(checker *signing.Checker) {
 	n.links = replication.New(replication.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Allowance: n.allowance, Room: n.room, Check: n.signatures.Add,
 		Promise: n.aids.Promise, Shed: n.recovery.ShedLargest, UnstoredBytes: n.commits.Bytes, SlowDisk: n.log.Slow, ShortOfMemory: n.memory.Short,
-		Patient: func() bool { return n.peers.Light() && n.schedule.Patient() },
+		Patient: func() bool { return n.schedule.Patient() },
 	})
 	n.reshapes = reshape.New(reshape.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Store: n.store, Keys: n.config.Keys, HasRoom: n.room.HasRoomToSplit, Answer: n.Answer,

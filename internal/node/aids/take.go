@@ -87,8 +87,10 @@ func (x *Exchange) Receive(from wire.Peer, m *wire.Aids) {
 			aid.Data = nil // Its batch then waits no longer.
 		}
 		x.keptBytes += int64(len(aid.Data))
-		aidedOf(s).Add(from, aid, now)
-		x.shards.Touch(s)
+		// Nobody waits for what a state diff gives until its seal. So the next review takes all that have come, in one job.
+		if aidedOf(s).Add(from, aid, now); !aid.IsStateDiff || aid.Batch.Seq <= s.State().Cut.Seq {
+			x.shards.Touch(s)
+		}
 	}
 }
 

@@ -58,7 +58,6 @@ type Queue[T any] struct {
 	long        []*shards.Shard
 	runningLong int
 	lastTook    time.Duration // by the newest job
-	briefUntil  time.Duration
 }
 
 type waitingShard struct {
@@ -83,9 +82,6 @@ func (q *Queue[T]) Add(s *shards.Shard, need Need) {
 func (q *Queue[T]) Waiting() bool {
 	return len(q.waiting[ForCommit])+len(q.waiting[ForSeal])+len(q.waiting[Spare]) > 0
 }
-
-// Brief reports whether a job is under way that will end in a moment.
-func (q *Queue[T]) Brief() bool { return q.running > 0 && q.env.Now() < q.briefUntil }
 
 // Running returns how many jobs are under way, the long ones aside.
 func (q *Queue[T]) Running() int { return q.running }
@@ -174,11 +170,11 @@ func (q *Queue[T]) run(env machine.Env, running *int, j job[T]) {
 	*running++
 	class, began := machine.Batch, env.Now()
 	if j.writes < briefWrites && q.lastTook < briefTime {
-		class, q.briefUntil = machine.Brief, began+briefTime
+		class = machine.Brief
 	}
 	env.Go(class, func() { q.work.Compute(j.tasks) }, func() {
 		*running--
-		q.lastTook, q.briefUntil = env.Now()-began, 0
+		q.lastTook = env.Now() - began
 		for i, s := range j.shards {
 			q.release(s)
 			q.work.Finish(j.tasks[i], running == &q.running)

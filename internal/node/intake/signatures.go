@@ -24,6 +24,9 @@ import (
 // checkBytesPerCore is the least of a check's bytes that are worth another core.
 const checkBytesPerCore = 256 << 10
 
+// patientBytes of batches have company enough.
+const patientBytes = 512 << 10
+
 // expiryGrace is for how long backups still accept a certificate that has expired.
 // Their newest roots differ, and they must not refuse what an honest primary took.
 const expiryGrace = 10 * time.Minute
@@ -162,7 +165,7 @@ func (c *Signatures) Add(a Arrival) {
 
 // Patient reports whether some batches wait, and all may wait for more.
 func (c *Signatures) Patient() bool {
-	return len(c.waiting) > 0 && c.bytes < checkBytesPerCore && !slices.ContainsFunc(c.waiting, func(a Arrival) bool { return !a.Patient })
+	return len(c.waiting) > 0 && c.bytes < patientBytes && !slices.ContainsFunc(c.waiting, func(a Arrival) bool { return !a.Patient })
 }
 
 // Start checks what has gathered, unless a check is under way.

@@ -1,7 +1,9 @@
 package pace
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -16,6 +18,8 @@ const (
 	lastPercent = 60
 	// If its computing takes over lightPercent, it takes its shards at that pace, within longestPercent.
 	lightPercent, longestPercent = 5, 90
+	// Up to roomyPercent, it leaves its batches the time to wait for each other on their way.
+	roomyPercent = 25
 	// An attestation needs transitPercent to reach a seal.
 	transitPercent = 8
 	// Answers may wait for company until answerPercent.
@@ -40,6 +44,9 @@ const (
 
 // An Intake is what Rounds knows of the writes that wait in one shard.
 type Intake struct {
+	// Route is the same for shards that have the same backups.
+	Route uint64
+
 	bytes  int64
 	queued bool
 }
@@ -192,6 +199,9 @@ func (r *Rounds[S]) CompanyBy(now time.Duration) time.Duration {
 // Plain reports whether the round is of a few plain writes.
 func (r *Rounds[S]) Plain() bool { return !r.parts && r.spread == 0 }
 
+// Roomy reports whether it is of plain writes, and takes only a small part of its gap.
+func (r *Rounds[S]) Roomy() bool { return !r.parts && !r.early && r.spread <= r.percent(roomyPercent) }
+
 // Idle reports whether nothing waits for a round.
 func (r *Rounds[S]) Idle() bool { return len(r.queue) == 0 && !r.parts }
 
@@ -241,6 +251,10 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 			r.spread = min(work, r.percent(longestPercent))
 		}
 		r.rests, r.early, r.ended = !r.early && work < r.percent(lastPercent-firstPercent), false, false
+		// Each backup then gets one message, and not one in every tick. In a long round that would be a burst for it.
+		if r.spread > 0 && r.Roomy() {
+			slices.SortStableFunc(r.queue, func(a, b waiting[S]) int { return cmp.Compare(a.Route, b.Route) })
+		}
 	case Closing:
 		r.phase = Midway
 	case Midway:

@@ -103,3 +103,10 @@ func (ps *Set) CopyStalled(s *shards.Shard) bool {
 func (ps *Set) MayNeedMend(s *shards.Shard) bool {
 	return s.Member() && (!s.Whole() || !s.Linked()) && ps.Provers(s) < 2
 }
+
+// AllWell reports whether no peer is failing, has a slow disk, or has yet to recover or check some shard.
+func (ps *Set) AllWell() bool {
+	return !slices.ContainsFunc(ps.ordered, func(p *Peer) bool {
+		return p.suspected || p.Pulse.SlowDisk || len(p.Pulse.Unready)+len(p.Pulse.Unchecked) > 0
+	})
+}

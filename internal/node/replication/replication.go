@@ -70,6 +70,8 @@ type link struct {
 	unchecked  int           // its batches that have yet to be
 	out        wire.Replicate
 	outSize    int
+	batches    []*replica.Batch // those in out
+	urgent     bool             // one of them is more than plain writes
 	refunds    owedRefunds
 	debt       pace.Debt
 }
@@ -174,19 +176,22 @@ func (ls *Links) sendBatch(p *peers.Peer, s *shards.Shard, batch *replica.Batch)
 		b.Proofs = batch.Evidence.Proofs
 		l.outSize += batch.Evidence.ProofBytes
 	}
-	l.out.Batches = append(l.out.Batches, b)
+	l.out.Batches, l.batches = append(l.out.Batches, b), append(l.batches, batch)
+	l.urgent = l.urgent || len(batch.Body.Writes()) == 0 || len(batch.Body.Parts()) > 0 || batch.Body.Date() != 0
 	if l.outSize += len(b.Raw); l.outSize >= peers.MaxMessageBytes {
 		ls.Flush(p)
 	}
 }
 
-// Brief reports whether all that has gathered for p is a few small batches.
-func (*Links) Brief(p *peers.Peer) bool {
+// Uncomputed reports whether all that has gathered for p is a few batches of plain writes that this node has yet to compute.
+func (*Links) Uncomputed(p *peers.Peer) bool {
 	l := linkTo(p)
-	return p.Draft == nil && len(l.out.Resends) == 0 && l.outSize < briefBytes
+	return len(l.batches) > 0 && !l.urgent && p.Draft == nil && len(l.out.Resends) == 0 && l.outSize < heldBytes &&
+		!slices.ContainsFunc(l.batches, func(b *replica.Batch) bool { return b.Version != nil })
 }
 
-const briefBytes = 32 << 10
+// heldBytes take longer to send than one more message does.
+const heldBytes = 128 << 10
 
 // Flush sends p what has gathered for it, with any pulse that has been drafted.
 func (ls *Links) Flush(p *peers.Peer) {
@@ -194,9 +199,11 @@ func (ls *Links) Flush(p *peers.Peer) {
 	l.out.Pulse, p.Draft = p.Draft, nil
 	leaving := l.out.Pulse != nil || len(l.out.Batches) > 0 || len(l.out.Resends) > 0
 	ls.attachRefunds(l, leaving)
-	if m := l.out; leaving || len(m.Refunds) > 0 {
-		l.out, l.outSize = wire.Replicate{}, 0
-		m.Epoch, m.Patient = ls.session.Epoch(), len(m.Batches) > 0 && ls.patient != nil && ls.patient()
+	if leaving || len(l.out.Refunds) > 0 {
+		m := l.out
+		m.Epoch, m.Patient = ls.session.Epoch(), len(m.Batches) > 0 && !l.urgent && ls.patient != nil && ls.patient()
+		clear(l.batches)
+		l.out, l.outSize, l.batches, l.urgent = wire.Replicate{}, 0, l.batches[:0], false
 		ls.env.Send(p.ID, &m)
 	}
 }

@@ -7,21 +7,32 @@ import (
 	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
-// This file lets a light node do the batches of its primaries together. Each that came alone would cost a wake-up,
-// an fsync, a job and a report, which is far more than its writes do (journal/quiet-nodes.md).
+// This file lets a node with time to spare do the batches of its primaries together. Each that came alone would cost a
+// wake-up, an fsync, a job and a report, which is more than a hundred writes do (journal/writes-in-company.md).
 
-// After a miss, a node's batches are not kept waiting for impatientGaps.
+// After a miss or other trouble, no batch is kept waiting for impatientGaps.
 const impatientGaps = 10
 
 type company struct {
 	until       time.Duration // of the wait, or zero while no batch waits
 	impatientTo time.Duration
+	holding     bool // some batch of the node's own has yet to leave
 }
 
-// Patient reports whether the batches that this node closes now have time to wait at their backups.
-func (sc *Schedule) Patient() bool {
-	return sc.rounds.Phase() == pace.Closing && sc.rounds.Plain() && len(sc.rescue.shards) == 0 && sc.env.Now() >= sc.company.impatientTo
+// Hurry tells of trouble, in which batches may need all the time that they have.
+func (sc *Schedule) Hurry() {
+	sc.company.impatientTo = sc.env.Now() + impatientGaps*sc.session.Settings().SealGap()
 }
+
+func (sc *Schedule) hasTime() bool {
+	return sc.rounds.Roomy() && len(sc.rescue.shards) == 0 && sc.env.Now() >= sc.company.impatientTo
+}
+
+// Holding tells whether any batches wait to leave, as they may while they are Patient.
+func (sc *Schedule) Holding(some bool) { sc.company.holding = some }
+
+// Patient reports whether the batches that this node closes now have time to wait at their backups.
+func (sc *Schedule) Patient() bool { return sc.rounds.Phase() == pace.Closing && sc.hasTime() }
 
 // Keeps reports whether patient batches are to go on waiting. They do until this node closes some of its own, or its time in the gap comes.
 func (sc *Schedule) Keeps(waiting bool) bool {
@@ -29,7 +40,7 @@ func (sc *Schedule) Keeps(waiting bool) bool {
 	if c.until == 0 {
 		c.until = sc.rounds.CompanyBy(now)
 	}
-	if !waiting || sc.closed || now >= c.until {
+	if !waiting || !sc.hasTime() || sc.closed || now >= c.until {
 		c.until = 0
 	}
 	sc.closed = false

@@ -34,7 +34,7 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 	}
 	if missed > 0 && !sc.rounds.ForNextSeal() {
 		sc.lateBatches += uint64(missed)
-		sc.company.impatientTo = sc.env.Now() + impatientGaps*sc.session.Settings().SealGap()
+		sc.Hurry()
 	}
 	sc.sealedAt = sc.env.Now() - age
 	sc.rhythm.sealed(m.Interim, age)
@@ -49,7 +49,7 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 // Due returns when Tick or TickRescue will have something to do.
 // An idle node is not woken for its rounds. The first write then finds one overdue.
 func (sc *Schedule) Due() time.Duration {
-	if sc.rounds.Idle() && !sc.reshaping {
+	if sc.rounds.Idle() && !sc.reshaping && !sc.company.holding {
 		return min(sc.rescue.due(), sc.company.due())
 	}
 	return min(sc.rescue.due(), sc.company.due(), sc.rounds.Due())
@@ -90,8 +90,17 @@ func (sc *Schedule) Took(s *shards.Shard, bytes int) {
 		placeOf(s).warm = true
 		sc.closeSoon(s, false)
 	} else {
+		placeOf(s).intake.Route = routeOf(s.State().Members)
 		sc.rounds.Took(s, &placeOf(s).intake, bytes)
 	}
+}
+
+// routeOf returns a number that tells sets of members apart, in whatever order.
+func routeOf(members []wire.Peer) (route uint64) {
+	for _, id := range members {
+		route += uint64(id) * uint64(id) * uint64(id)
+	}
+	return route
 }
 
 // TookPart is Took for a part.
