@@ -12,7 +12,8 @@ import (
 const yieldPercent, takeOnPercent = 25, 15
 
 // StandsBy reports whether another backup is the one to attest first. Among two that
-// are about as busy the shard's number picks it, so that each is picked as often.
+// are about as busy it is the next by name after the primary, round and round. So each is picked
+// as often, and only half of a node's peers send it batches that a seal waits for.
 func (x *Exchange) StandsBy(s *shards.Shard) bool {
 	state := s.State()
 	if state.Primary == x.session.Self() || x.host.KeepsTerms(s) {
@@ -20,7 +21,7 @@ func (x *Exchange) StandsBy(s *shards.Shard) bool {
 	}
 	var first, other wire.Peer
 	for _, id := range state.Members {
-		if id != state.Primary && (first == 0 || s.Shard()%2 == 1) {
+		if id != state.Primary && (first == 0 || id-state.Primary < first-state.Primary) {
 			first = id
 		}
 		if id != state.Primary && id != x.session.Self() {

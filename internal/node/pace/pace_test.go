@@ -352,3 +352,22 @@ func TestACrowdOfLightNodesLeavesOnlyTheNoticesTimeFree(t *testing.T) {
 		t.Errorf("the tenths of a gap have %v of a machine's rounds", tenths)
 	}
 }
+
+func TestOnlyAShortRoundTakesShardsWithTheSameBackupsTogether(t *testing.T) {
+	const shards = 12
+	for writes, want := range map[int]int{600: 3, 2400: shards} {
+		r := NewRounds[int](NewSpeed(interval, 1), gap, 0)
+		r.speed.finishedBytes = 1 << 30
+		r.Sealed(0, 0)
+		for s := range shards {
+			r.Took(s, &Intake{Route: uint64(s % 3)}, writes/shards*assumedWriteBytes)
+		}
+		var routes []int
+		for now := time.Duration(0); now < gap; now += machine.TickInterval {
+			r.Take(now, func(s int, _ bool) { routes = append(routes, s%3) })
+		}
+		if len(routes) != shards || len(slices.Compact(slices.Clone(routes))) != want {
+			t.Errorf("a round of %d writes took the routes %v, want %d runs", writes, routes, want)
+		}
+	}
+}

@@ -106,3 +106,20 @@ func TestABackupThatHeardOfASealFirstGetsItsBatchesLater(t *testing.T) {
 		t.Errorf("the sealed batch went to %v, want %v", got, want)
 	}
 }
+
+func TestBatchesMayWaitForTheirAidsOnlyUntilOneIsComputed(t *testing.T) {
+	r := newRig(t, nodetest.State(0, nodetest.Self))
+	p, batch := r.Peers.Get(2), r.Close(r.shard, "k")
+	if r.links.Feed(r.shard, batch); !r.links.Uncomputed(p) {
+		t.Error("a batch that has just been closed may not wait")
+	}
+	if batch.Version = r.shard.Base().Version; r.links.Uncomputed(p) {
+		t.Error("a batch may wait though it could be attested")
+	}
+	r.receivers()
+	dated := r.Close(r.shard, "l")
+	dated.Body.Action.(*wire.Requests).Date = 9
+	if r.links.Feed(r.shard, dated); r.links.Uncomputed(p) {
+		t.Error("a batch may wait though it has a date to keep")
+	}
+}

@@ -104,3 +104,19 @@ func TestAShardWithoutAQuorumGivesItsWritesBack(t *testing.T) {
 		t.Errorf("it closed %d batches and kept %d bytes", r.fed, r.shard.IntakeBytes())
 	}
 }
+
+func TestBatchesWaitForCompanyOnlyWhileThereIsNoTrouble(t *testing.T) {
+	r := newRig(t)
+	if !r.schedule.Keeps(true) {
+		t.Fatal("they do not wait early in a gap")
+	}
+	if r.schedule.Hurry(); r.schedule.Keeps(true) {
+		t.Error("they wait in trouble")
+	}
+	if r.Time += impatientGaps * nodetest.Interval / 2; !r.schedule.Keeps(true) {
+		t.Error("they do not wait once that has passed")
+	}
+	if r.Time = r.schedule.Due(); r.schedule.Keeps(true) || r.Time%(nodetest.Interval/2) > nodetest.Interval/2*7/10 {
+		t.Errorf("they wait until %v or longer", r.Time)
+	}
+}
