@@ -1,7 +1,7 @@
 package client
 
 import (
-	"math/rand/v2"
+	"math"
 	"slices"
 	"time"
 
@@ -23,13 +23,16 @@ const (
 	// client's reads waiting in the network, and their nodes gain little from one signature.
 	wideLanes             = 64
 	wideStep, maxWideStep = 10 * time.Millisecond, 50 * time.Millisecond
-	// They also wait while their node rests, until a round trip and restMargin before its
-	// round, and a random part of up to a third of the rest. No rest counts as over maxRest.
-	restMargin   = 60 * time.Millisecond
+	// Writes also wait while their node rests, until a round trip and one to two restMargins before its round. No rest counts as over maxRest.
+	restMargin   = 30 * time.Millisecond
 	maxRest      = 2 * time.Second
 	maxRoundTrip = 500 * time.Millisecond
-	// With fewer nodes all writes wait together, until one node has maxRestingWrites.
-	maxRestingWrites = 256
+	// They leave in two steps if that is over longRest away, so that a client which stalls makes only its newest writes miss the round.
+	longRest = 300 * time.Millisecond
+	// So many writes or bytes have company enough.
+	maxRestingWrites, maxRestingBytes = 256, 128 << 10
+	// A lane is steady if its last steadyWrites or so have come less than steadyGap apart.
+	steadyWrites, steadyGap = 16, 50 * time.Millisecond
 
 	// maxIDEpochLag is by how many epochs a request id may be old when it is first sent.
 	maxIDEpochLag = 2
@@ -173,44 +176,42 @@ func lingerAfter(departures []departure, took time.Duration) time.Duration {
 	return min(max(took*time.Duration(goodMessageWrites*len(departures))/time.Duration(writes), minLinger), maxLinger)
 }
 
-// ripeAt returns when a lane's writes will have waited long enough for more, unless there are enough already.
-func (l *lane) ripeAt(at time.Duration) time.Duration {
+// ripeAt returns when a lane's writes will have waited long enough for more, given whether the client has over wideLanes.
+func (l *lane) ripeAt(wide bool) time.Duration {
+	if len(l.again) > 0 || len(l.fresh) >= maxRestingWrites || len(l.fresh)*l.fresh[0].Size() >= maxRestingBytes {
+		return math.MinInt64
+	}
+	since, steady := l.fresh[0].queuedAt, l.meanGap < steadyGap
+	lingered := since
+	if wide && len(l.fresh) < goodMessageWrites {
+		lingered += maxLinger - wideStep
+	}
+	deadline, rests := l.deadlineFor(since, wide)
 	switch {
-	case len(l.again) > 0 || len(l.fresh) >= goodMessageWrites:
-		return at
-	case at < l.openAt:
-		return l.openAt
-	case l.closeAt <= at && at < l.reopenAt:
-		return l.reopenAt
+	case !rests || !wide && !steady || l.stream.narrowBytes > 0:
+		return lingered
+	case steady && deadline-since <= longRest:
+		return deadline
 	}
-	return l.fresh[0].queuedAt + maxLinger - wideStep
+	// The few writes of many publishers would be a burst for the node if all came at the deadline.
+	return max(lingered, since+(deadline-since)*3/4)
 }
 
-// mayRest reports whether all the writes that wait are for nodes that have no use for them yet. They wait
-// for half of what is left of a rest, so a link that carries the load at all has time to carry them.
-func (w *writer) mayRest(at time.Duration) (may bool) {
-	for _, l := range w.lanes {
-		if !l.waiting() {
-			continue
+// deadlineFor returns when the writes that have waited since a time should leave for the first round that they can
+// make, if the node has told of that or of one beside it. Unless the client is wide, those that come later still try for it.
+func (l *lane) deadlineFor(since time.Duration, wide bool) (deadline time.Duration, known bool) {
+	for n := time.Duration(-1); n <= 1 && l.rests; n++ {
+		last := l.roundAt + n*l.stream.roundGap - l.stream.roundTrip
+		if deadline = last - l.margin; since < deadline || !wide && since < last {
+			return deadline, true
 		}
-		if l.stream == nil || len(l.again) > 0 || len(l.fresh) >= maxRestingWrites {
-			return false
-		}
-		since := l.fresh[0].queuedAt
-		if missed := l.closeAt <= since && at < l.reopenAt; !missed && at+maxWideStep >= (since+l.closeAt-l.stream.roundTrip)/2 {
-			return false
-		}
-		may = true
 	}
-	return may
+	return 0, false
 }
 
-// noteRest takes the node's word on how long it rests. Its next comes with the results, soon after the round.
+// noteRest takes the node's word on how long it rests. Its next comes with the results, about a round later.
 func (l *lane) noteRest(rest, at time.Duration) {
-	if rest = min(rest, maxRest); rest > restMargin+l.stream.roundTrip {
-		l.closeAt, l.reopenAt = at+rest, at+rest+rest*3/4
-		l.openAt = at + rest - restMargin - l.stream.roundTrip - rand.N(rest/3)
-	}
+	l.rests, l.roundAt = rest > 0, at+min(rest, maxRest)
 }
 
 // board takes the writes that are to leave now from their lanes, and those that never will. None leaves unless roots are fresh.
@@ -219,8 +220,8 @@ func (w *writer) board(fresh bool) (departures []departure, ended []*pending) {
 	defer w.mu.Unlock()
 	at, blocked, lingering, wide := remote.Now(), false, false, len(w.lanes) > wideLanes
 	nextRipe := at + maxWideStep
-	if !wide && w.hadCompany && w.flushAt <= at && at < w.flushedAt+maxRest && w.mayRest(at) {
-		w.flushAt = at + maxWideStep
+	if !wide {
+		nextRipe = at + minLinger
 	}
 	var narrow []*lane
 	var crowdBytes int64
@@ -240,8 +241,8 @@ func (w *writer) board(fresh bool) (departures []departure, ended []*pending) {
 		}
 		if s := w.openStream(l); at < s.heldUntil || !fresh {
 			continue
-		} else if s.open() && wide && l.ripeAt(at) > at {
-			lingering, nextRipe = true, min(nextRipe, l.ripeAt(at))
+		} else if s.open() && l.ripeAt(wide) > at {
+			lingering, nextRipe = true, min(nextRipe, l.ripeAt(wide))
 		} else if s.open() && at >= w.flushAt && l.takesTurns() {
 			narrow = append(narrow, l)
 		} else if s.open() && at >= w.flushAt {
@@ -260,7 +261,6 @@ func (w *writer) board(fresh bool) (departures []departure, ended []*pending) {
 	if lingering && at >= w.flushAt {
 		w.flushedAt, w.flushAt = at, max(at+wideStep, nextRipe)
 	} else if len(departures) > 0 {
-		w.hadCompany = len(departures) > 1 || len(departures[0].writes) > 1
 		w.flushedAt, w.flushAt = at, at+lingerAfter(departures, at-w.flushedAt)
 	}
 	if (blocked || lingering) && at < w.flushAt {

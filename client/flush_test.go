@@ -41,47 +41,66 @@ func TestWritesForThousandsOfNodesLeaveAFewAtATime(t *testing.T) {
 	})
 }
 
-func TestWritesWaitForARestingNodeAndComeInTimeForItsRound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const rest, roundTrip = 1600 * time.Millisecond, 80 * time.Millisecond
-		for range 100 {
-			l, began := &lane{stream: &stream{roundTrip: roundTrip}}, remote.Now()
-			l.noteRest(rest, began)
-			ripeAfter := func() time.Duration {
-				for l.fresh = nil; !l.waiting() || l.ripeAt(remote.Now()) > remote.Now(); time.Sleep(wideStep) {
-					if !l.waiting() {
-						l.add(new(pending), remote.Now())
-					}
-				}
-				return remote.Now() - began
-			}
-			if got := ripeAfter(); got < rest/2 || got > rest-roundTrip {
-				t.Fatalf("the first write left after %v of a rest of %v", got, rest)
-			}
-			// A node that tells of no further rest is not waited for.
-			time.Sleep(began + rest - remote.Now())
-			if got := ripeAfter(); got < rest+maxLinger || got > 2*rest {
-				t.Fatalf("a write that missed the round left after %v", got)
-			}
+// restingNode sends a write every so often, for ten rounds of a node that tells of its rest so long before each.
+// It returns how many messages left, and how long before a round the oldest write came that missed it.
+func restingNode(lanes int, every, toldBefore time.Duration) (messages int, missedBy time.Duration) {
+	const gap, roundTrip = time.Second, 20 * time.Millisecond
+	time.Sleep(gap - remote.Now()%gap - min(0, remote.Now()).Truncate(gap))
+	w := &writer{client: &Client{}, lanes: map[string]*lane{}, alarm: time.NewTimer(0), running: true}
+	for i := range lanes {
+		w.lane(fmt.Sprint(i)).stream = &stream{conn: io.Discard, credit: 1 << 30, roundTrip: roundTrip, roundGap: gap}
+	}
+	l := w.lane("0")
+	l.margin = restMargin * 3 / 2
+	for began := remote.Now(); remote.Now() < began+10*gap; time.Sleep(time.Millisecond) {
+		at := remote.Now()
+		if untilRound := gap - at%gap; untilRound == toldBefore && toldBefore < gap/10 {
+			l.noteRest(untilRound+gap, at)
+		} else if untilRound == toldBefore {
+			l.noteRest(untilRound, at)
+		} else if untilRound == roundTrip && l.waiting() && at >= began+2*gap {
+			missedBy = max(missedBy, at+roundTrip-l.head().queuedAt)
 		}
-	})
-}
-
-func TestABusyClientSendsRestingNodesFewMessagesAndMissesNoRound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(-remote.Now())
-		const rest = 1600 * time.Millisecond
-		l := &lane{stream: &stream{conn: io.Discard, credit: 1 << 20}}
-		w := &writer{client: &Client{}, lanes: map[string]*lane{"": l}, alarm: time.NewTimer(0), running: true, hadCompany: true}
-		l.noteRest(rest, remote.Now())
-		messages := 0
-		for ; remote.Now() < rest; time.Sleep(wideStep) {
-			l.add(&pending{Write: wire.Write{Key: []byte("k")}}, remote.Now())
-			departures, _ := w.board(true)
+		if at%every == 0 {
+			l.add(&pending{Write: wire.Write{Key: []byte("k")}}, at)
+		}
+		if departures, _ := w.board(true); at >= began+2*gap {
 			messages += len(departures)
 		}
-		if messages > 6 || l.waiting() && l.head().queuedAt < rest-maxLinger {
-			t.Errorf("%d messages left, and %d writes missed the round", messages, len(l.fresh))
+	}
+	return messages, missedBy
+}
+
+func TestARestingNodeGetsFewMessagesAndNoWriteMissesItsRound(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		lanes        int
+		every        time.Duration
+		mostMessages int // for each round
+		mostMissedBy time.Duration
+	}{
+		"one of a few nodes":       {3, 5 * ms, 5, 2 * minLinger},
+		"one of many":              {wideLanes + 1, 5 * ms, 2, maxLinger + 20*ms},
+		"one of many, seldom used": {wideLanes + 1, 100 * ms, 3, maxLinger + 20*ms},
+	} {
+		for _, toldBefore := range []time.Duration{900 * ms, 200 * ms, 80 * ms} {
+			synctest.Test(t, func(t *testing.T) {
+				if messages, missedBy := restingNode(c.lanes, c.every, toldBefore); messages > 8*c.mostMessages+1 || missedBy > c.mostMissedBy {
+					t.Errorf("%s, told %v before: %d messages left in 8 rounds, and a write missed one that was %v away", name, toldBefore, messages, missedBy)
+				}
+			})
 		}
-	})
+	}
+}
+
+func TestANodeThatNoLongerTellsOfRestsIsNotWaitedFor(t *testing.T) {
+	l := &lane{stream: &stream{roundGap: time.Second}}
+	l.noteRest(time.Second, 0)
+	if _, known := l.deadlineFor(2*time.Second, false); known {
+		t.Error("a write waits for the second round after the one that was told of")
+	}
+	l.noteRest(0, 0)
+	if _, known := l.deadlineFor(0, false); known {
+		t.Error("a write waits for a node that does not rest")
+	}
 }

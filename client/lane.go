@@ -43,8 +43,11 @@ type lane struct {
 	decidedAt    time.Duration // when the node last decided a write, or had none only since the link was full
 	failure      verdict       // the last since then, if any
 
-	// The node has a use for writes from openAt until closeAt, and again after reopenAt at the latest.
-	openAt, closeAt, reopenAt time.Duration
+	// If the node rests between its rounds, one of them is at roundAt, and writes are to come a margin before.
+	rests           bool
+	roundAt, margin time.Duration
+	// addedAt is when the last write came, and meanGap how far apart the recent ones have.
+	addedAt, meanGap time.Duration
 }
 
 type queue []*pending
@@ -82,6 +85,7 @@ func (l *lane) head() *pending {
 
 func (l *lane) add(p *pending, at time.Duration) {
 	l.countPart(p, 1)
+	l.addedAt, l.meanGap = at, l.meanGap+(min(at-l.addedAt, maxRest)-l.meanGap)/steadyWrites
 	if p.queuedAt = at; p.attempts == 0 && !p.isPart() {
 		l.fresh = append(l.fresh, p)
 	} else {

@@ -50,6 +50,7 @@ type stream struct {
 	sending                 bool
 	heardAt, usedAt         time.Duration
 	roundTrip               time.Duration // a high estimate
+	roundGap                time.Duration // as in its streamConn
 
 	// Nothing leaves before heldUntil, while a root is sought for the epoch that the node has named.
 	heldUntil time.Duration
@@ -184,6 +185,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 		if conn.echoes && l.name == l.url {                                                    // A transaction needs all its parts at once.
 			s.stride.limitBytes = firstStrideBytes
 		}
+		s.roundGap = conn.roundGap
 		w.holdForRoot(l, s, first.Epoch)
 		w.mu.Unlock()
 		w.endWhenIdle(s)
@@ -318,7 +320,8 @@ func (d streamDialer) roundTrip(request *http.Request) (*http.Response, error) {
 
 type streamConn struct {
 	io.ReadWriter
-	echoes bool // as httpwire.HeaderEchoes says
+	echoes   bool          // as httpwire.HeaderEchoes says
+	roundGap time.Duration // as httpwire.HeaderRoundGap says, or zero
 }
 
 // dialStream returns a connection that ends with ctx, and its first frame.
@@ -349,7 +352,9 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 		return nil, nil, remote.Failure(url, http1.Reply{Status: reply.StatusCode, Header: reply.Header, Body: text})
 	}
 	first := new(httpwire.ProvenProgress)
-	return &streamConn{conn, reply.Header.Get(httpwire.HeaderEchoes) != ""}, first, httpwire.ReadFrame(conn, httpwire.MaxProvenProgressBytes, first)
+	gapMillis, _ := strconv.ParseUint(reply.Header.Get(httpwire.HeaderRoundGap), 10, 16) // A node that gives none is not waited for.
+	roundGap := min(time.Duration(gapMillis)*time.Millisecond, maxRest)
+	return &streamConn{conn, reply.Header.Get(httpwire.HeaderEchoes) != "", roundGap}, first, httpwire.ReadFrame(conn, httpwire.MaxProvenProgressBytes, first)
 }
 
 // endWhenIdle ends the stream once it has not been used for idleConnTimeout, or at most twice that.

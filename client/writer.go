@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -53,7 +54,6 @@ type writer struct {
 	released uint64 // transactions
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
-	hadCompany         bool // several left then
 	// alarm wakes run at wakeAt.
 	running bool
 	alarm   *time.Timer
@@ -184,7 +184,7 @@ func (w *writer) lane(name string) *lane {
 	l := w.lanes[name]
 	if l == nil {
 		url, _, _ := strings.Cut(name, " ")
-		l = &lane{name: name, url: url}
+		l = &lane{name: name, url: url, margin: restMargin + rand.N(restMargin), meanGap: maxRest}
 		w.lanes[name] = l
 	}
 	return l

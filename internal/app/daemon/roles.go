@@ -75,7 +75,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	opened := time.Now()
 	site := api.New(api.Config{
-		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Outcomes: n.Outcomes(),
+		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Outcomes: n.Outcomes(), RoundGap: p.Settings.SealGap(),
 		MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
 		Stuck: func() bool { return n.Status().Stuck },
 		Metrics: func() []api.Metric {

@@ -22,6 +22,8 @@ const (
 	MaxAnswerDelay    = 500 * time.Millisecond
 	// HeaderEchoes, in the node's reply, says that it answers an empty frame with one, once it has read all before that.
 	HeaderEchoes = "Shardroot-Echoes"
+	// HeaderRoundGap, in that reply, says how many milliseconds lie between the ends of two rests. See Progress.RestMillis.
+	HeaderRoundGap = "Shardroot-Round-Gap"
 
 	// StreamPulse is the longest that a node is silent while it owes results.
 	StreamPulse = 3 * time.Second

@@ -53,6 +53,8 @@ type Config struct {
 	Outcomes Outcomes
 	// MemoryBytes is the whole process's budget. Zero means that it has none.
 	MemoryBytes int64
+	// RoundGap is how far apart the Writer's rests end, or zero.
+	RoundGap time.Duration
 
 	// The rest may be nil.
 	Metrics func() []Metric              // the node's own figures for /metrics

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -17,8 +18,9 @@ import (
 	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
-func switchingProtocols(protocol string) string {
-	return "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n" + httpwire.HeaderEchoes + ": 1\r\n\r\n"
+func switchingProtocols(protocol string, roundGap time.Duration) string {
+	return fmt.Sprintf("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: 1\r\n%s: %d\r\n\r\n",
+		protocol, httpwire.HeaderEchoes, httpwire.HeaderRoundGap, roundGap.Milliseconds())
 }
 
 // maxOwedMessages bounds the messages of a stream whose results have not been sent. Their
@@ -74,7 +76,7 @@ func (s *Server) writeStream(x *exchange) error {
 	if err != nil {
 		return httpwire.Errorf(httpwire.BadInput, "a stream needs HTTP/1.1")
 	}
-	if _, err := io.WriteString(conn, switchingProtocols(protocol)); err != nil {
+	if _, err := io.WriteString(conn, switchingProtocols(protocol, s.cfg.RoundGap)); err != nil {
 		return nil
 	}
 	ctx, end := context.WithCancel(conns.NewContext(x.conn)) // The request's would read from the connection.

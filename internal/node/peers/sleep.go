@@ -159,8 +159,14 @@ func (ps *Set) untilAlive() time.Duration {
 	return machine.TickInterval + machine.UntilStep(ps.beatTime().Add(machine.TickInterval), wire.AliveInterval)
 }
 
-// beatTime returns the time of day by which the node has its beats.
-func (ps *Set) beatTime() time.Time { return ps.env.Wall().Add(machine.Offset(ps.session.Self())) }
+// beatTime returns the time of day by which the node has its beats. Few busy nodes fit on one machine,
+// so those need no offsets, and their pulses then wake each of them together.
+func (ps *Set) beatTime() time.Time {
+	if ps.busy {
+		return ps.env.Wall()
+	}
+	return ps.env.Wall().Add(machine.Offset(ps.session.Self()))
+}
 
 // rouseOthers has the sealers wake this node's backups, since one of them cannot be woken directly.
 // They may have lost sight of this node too, and a failover needs their word.
