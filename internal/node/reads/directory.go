@@ -42,6 +42,8 @@ const (
 	maxSuggestions = 12
 )
 
+var errNoMap = httpwire.Errorf(httpwire.Unavailable, "this node cannot read its copy of the shard map")
+
 // A dated value was learned at a version of the map, and changed no later.
 type dated[T any] struct {
 	value   T
@@ -94,11 +96,10 @@ func (m *shardMap) route(key []byte) wire.Route {
 
 type directory struct {
 	current atomic.Pointer[shardMap]
-	// spare stands in until a sealer has given the current one. Only KeepPast sets it, and the three fields after it.
-	spare    atomic.Pointer[shardMap]
-	stored   *shardMap // on disk
-	storeAt  time.Time
-	borrowed bool // a peer has been asked for its own
+	newest  atomic.Pointer[outline] // of the last that a sealer has given
+	// spare is from the disk or a peer, and stands in while there is no current one.
+	spare atomic.Pointer[shardMap]
+	file  storedMap
 
 	fetching sync.Mutex
 	retryAt  time.Time
@@ -124,21 +125,35 @@ func (d *directory) atHand() *shardMap { return cmp.Or(d.current.Load(), d.spare
 
 func (s *Service) mapVersion(v *view) uint64 { return max(v.mapVersion, s.assigned.Load()) }
 
-func (s *Service) fresh(m *shardMap, v *view) bool {
-	return m != nil && m.version >= s.mapVersion(v) && !s.behind(v)
+func (s *Service) fresh(m *shardMap, v *view) bool { return m != nil && s.freshAt(m.version, v) }
+
+func (s *Service) freshAt(version uint64, v *view) bool {
+	return version >= s.mapVersion(v) && !s.behind(v)
 }
 
-// fetch brings the map up to date. Calls may overlap, and the newest map stays.
-func (d *directory) fetch(s *Service, ask func(*Service, wire.Message) (*wire.Map, error)) error {
-	changes, err := ask(s, &wire.MapRequest{Since: cmp.Or(d.current.Load(), &shardMap{}).version})
-	for err == nil {
-		m := d.current.Load()
-		if m != nil && m.version >= changes.Version || d.current.CompareAndSwap(m, cmp.Or(m, &shardMap{}).with(changes)) {
-			d.passedOn.Store(0)
+// lacksMap reports whether neither the node's memory nor its disk has the newest map.
+func (s *Service) lacksMap(v *view) bool {
+	o := s.directory.newest.Load()
+	return !v.empty() && (o == nil || !s.freshAt(o.version, v))
+}
+
+// fetch brings a map up to date, which may be nil, and makes that the current one. Calls may overlap, and the newest map stays.
+func (d *directory) fetch(s *Service, base *shardMap, ask func(*Service, wire.Message) (*wire.Map, error)) error {
+	changes, err := ask(s, &wire.MapRequest{Since: cmp.Or(base, new(shardMap)).version})
+	if err != nil {
+		return err
+	}
+	if base == nil || base.version < changes.Version {
+		base = cmp.Or(base, new(shardMap)).with(changes)
+	}
+	for m := d.current.Load(); m == nil || m.version < base.version; m = d.current.Load() {
+		if d.current.CompareAndSwap(m, base) {
+			d.newest.Store(base.outline())
 			break
 		}
 	}
-	return err
+	d.passedOn.Store(0)
+	return nil
 }
 
 // FirstMapDelay returns when to call KeepMap after a start, at which all nodes may be starting.
@@ -148,19 +163,25 @@ func (s *Service) FirstMapDelay() time.Duration { return time.Duration(s.cfg.Sel
 // No reader waits for it.
 func (s *Service) KeepMap() time.Duration {
 	d, v := &s.directory, s.view.Load()
-	if v.empty() || s.fresh(d.current.Load(), v) {
+	if !s.lacksMap(v) {
 		return minMapRest
 	}
-	if d.fetch(s, askPatiently[*wire.Map]) != nil {
+	base := d.current.Load()
+	if base == nil && d.newest.Load() != nil {
+		if m := s.readMap(); m != nil && m.version == d.file.written.Load() {
+			base = m
+		}
+	}
+	if d.fetch(s, base, askPatiently[*wire.Map]) != nil {
 		return max(minMapRest, s.FirstMapDelay())
 	}
 	s.past.hurry()
-	return max(minMapRest, time.Duration(len(d.current.Load().peers))*mapGap)
+	return max(minMapRest, time.Duration(s.nodeCount())*mapGap)
 }
 
 // AwaitOldMap waits until KeepMap has something to fetch, and reports false once ctx has ended.
 func (s *Service) AwaitOldMap(ctx context.Context) bool {
-	return s.awaitView(ctx, func(v *view) bool { return !v.empty() && !s.fresh(s.directory.current.Load(), v) })
+	return s.awaitView(ctx, s.lacksMap)
 }
 
 // shardMap returns the newest whole map that can be had.
@@ -173,20 +194,32 @@ func (s *Service) shardMap() (*shardMap, error) {
 // be had. With the sealers out of reach that is an old one, and only one caller at a time waits for them. question may be nil.
 func (s *Service) answerOrMap(question *wire.MapRequest) (answer *wire.Map, _ *shardMap, _ error) {
 	d := &s.directory
-	v, m := s.view.Load(), d.atHand()
-	if s.fresh(d.current.Load(), v) || m != nil && (v.empty() || v.hearsay) {
+	v, m := s.view.Load(), d.current.Load()
+	if s.fresh(m, v) {
+		s.noteMapUse()
 		return nil, m, nil
 	}
+	if m = d.atHand(); v.empty() || v.hearsay {
+		if m = s.anyMap(); m != nil {
+			return nil, m, nil
+		}
+	}
 	costs, entries := d.passedOn.Add(passOnCost), unknownEntries
+	if m != nil {
+		entries = m.outline().entries
+	} else if o := d.newest.Load(); o != nil {
+		entries = o.entries
+	}
 	if m == nil {
 		d.fetching.Lock()
-	} else if entries = len(m.routes) + len(m.peers); !d.fetching.TryLock() {
+	} else if !d.fetching.TryLock() {
 		return nil, m, nil
 	}
 	defer d.fetching.Unlock()
 	if m = d.current.Load(); !s.fresh(m, v) && !s.cfg.Now().Before(d.retryAt) {
 		if question == nil || costs > int64(entries) {
-			d.err = d.fetch(s, ask[*wire.Map])
+			s.noteMapUse()
+			d.err = d.fetch(s, m, ask[*wire.Map])
 		} else if answer, d.err = ask[*wire.Map](s, question); d.err == nil {
 			d.passedOn.Add(int64(answer.Entries()))
 			return answer, nil, nil
@@ -196,8 +229,8 @@ func (s *Service) answerOrMap(question *wire.MapRequest) (answer *wire.Map, _ *s
 			d.retryAt = d.retryAt.Add(mapBusyInterval + rand.N(mapBusyInterval))
 		}
 	}
-	if m = d.atHand(); m == nil {
-		return nil, nil, d.err
+	if m = s.anyMap(); m == nil {
+		return nil, nil, cmp.Or(d.err, error(errNoMap))
 	}
 	return nil, m, nil
 }

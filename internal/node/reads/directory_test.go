@@ -65,3 +65,49 @@ func TestAStrayReaderDoesNotMakeANodeFetchALargeMap(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeMapIsInMemoryOnlyWhileReadersUseIt(t *testing.T) {
+	const crowd = 3000
+	c := readstest.New(t, readstest.Options{MemoryBytes: 4 << 20})
+	for i := range crowd {
+		c.AddPeer(wire.PeerInfo{ID: wire.Node(100 + i), Addr: "10.0.0.1:7402", URL: "http://10.0.0.1:7400", WriteURL: "https://10.0.0.1:7401"})
+	}
+	var since []uint64
+	c.TamperReply = func(request, reply wire.Message) (wire.Message, error) {
+		if r, ok := request.(*wire.MapRequest); ok {
+			since = append(since, r.Since)
+		}
+		return reply, nil
+	}
+	n := c.Nodes[0]
+	wantInMemory := func(when string, want bool) {
+		t.Helper()
+		keepPast(n, 1)
+		if _, err := n.Reads.AnswerPeer(&wire.MapRequest{}); (err == nil) != want {
+			t.Errorf("%s the map is in memory: %v, want %v", when, err == nil, want)
+		}
+	}
+	n.Reads.KeepMap()
+	wantInMemory("after the first fetch", false)
+
+	c.Wait(time.Minute)
+	epoch := c.Split(1, "j")
+	n.Reads.KeepMap()
+	if n.Reads.KeepMap(); len(since) != 2 || since[1] == 0 {
+		t.Errorf("it has asked for the changes since %v, want the whole map and then only the split", since)
+	}
+	wantInMemory("after a change", false)
+
+	for _, when := range []string{"without sealers", "after a restart"} {
+		c.SealersDown.Store(true)
+		if m, err := n.Reads.Map(0); err != nil || len(m.Routes) != 5 || len(m.Peers) < crowd {
+			t.Fatalf("%s: got %v, want the whole map after the split", when, err)
+		}
+		wantRefusal(t, refusal(c, n, epoch, "h"), httpwire.NotHeld, 2, 3, 4)
+		wantInMemory("beside a reader", true)
+		c.Wait(time.Minute)
+		wantInMemory("a minute after the last reader", false)
+		restart(c, n)
+		wantInMemory("after a start", false)
+	}
+}

@@ -70,7 +70,7 @@ func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) []wire.Peer {
 func (s *Service) undatedParents(key []byte) []wire.Peer {
 	var likely, unlikely []wire.Peer
 	lowest := uint32(math.MaxUint32)
-	for _, r := range slices.Backward(cmp.Or(s.directory.atHand(), new(shardMap)).routes) {
+	for _, r := range slices.Backward(cmp.Or(s.anyMap(), new(shardMap)).routes) {
 		switch {
 		case bytes.Compare(r.value.Lo, key) > 0:
 		case r.value.Shard < lowest && len(likely) < maxSuggestions:

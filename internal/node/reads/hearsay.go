@@ -2,13 +2,10 @@ package reads
 
 import (
 	"fmt"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 // This file is for a node that has started while no sealer answers. It has its epochs from its peers'
@@ -50,55 +47,8 @@ func (s *Service) lastKnown(v *view, key []byte, minEpoch uint64) uint64 {
 	return v.epoch
 }
 
-const (
-	// mapFile is in the folder of KeepPast. It holds a message, so a release with another form of the map passes it over.
-	mapFile = "map"
-	// It is written at most once in storeGap for each node, which is about 20 KB a second.
-	storeGap = 10 * time.Millisecond
-	// A peer's request for a tile is within these, so that no index of a hash overflows.
-	maxTileLevels, maxTiles = 6, 1 << 48
-)
-
-// storeMap writes the sealers' map to disk, unless that has it or has just been given one.
-func (s *Service) storeMap() {
-	d := &s.directory
-	m := d.current.Load()
-	if m == nil || m == d.stored || s.cfg.Now().Before(d.storeAt) {
-		return
-	}
-	d.storeAt = s.cfg.Now().Add(time.Duration(len(m.peers)) * storeGap)
-	data := frame.Append(nil, &wire.Envelope{Message: m.changes(0)})
-	if s.cfg.FS.MkdirAll(s.cfg.Dir, 0o755) == nil && durable.WriteFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, mapFile), data) == nil {
-		d.stored = m
-	}
-}
-
-// findSpareMap gives a node that has had no map from a sealer the one on its disk, or else a peer's.
-func (s *Service) findSpareMap() {
-	d := &s.directory
-	if d.current.Load() != nil {
-		d.spare.Store(nil)
-		return
-	}
-	spare := d.spare.Load()
-	if spare == nil {
-		var e wire.Envelope
-		if data, err := durable.ReadFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, mapFile)); err == nil {
-			_, _ = frame.Next(data, &e)
-		}
-		if m, ok := e.Message.(*wire.Map); ok {
-			spare = new(shardMap).with(m)
-			d.spare.Store(spare)
-		}
-	}
-	if v := s.view.Load(); v.hearsay && !d.borrowed && (spare == nil || spare.version < v.mapVersion) {
-		m, err := wire.As[*wire.Map](s.cfg.AskPeer(&wire.MapRequest{}))
-		if d.borrowed = err == nil; d.borrowed && (spare == nil || m.Version > spare.version) {
-			// Nothing vouches for it. Under this version, a client asks for every route again once the sealers are back.
-			d.spare.Store(new(shardMap).with(&wire.Map{Version: 1, Routes: m.Routes, Peers: m.Peers}))
-		}
-	}
-}
+// A peer's request for a tile is within these, so that no index of a hash overflows.
+const maxTileLevels, maxTiles = 6, 1 << 48
 
 // AnswerPeer serves a request that a peer would send to a sealer, from what this node has itself.
 func (s *Service) AnswerPeer(request wire.Message) (wire.Message, error) {

@@ -167,8 +167,7 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 	p, v := s.past, s.view.Load()
 	p.unfinished, p.asks = v.empty() || v.hearsay, false
 	defer func() { p.unfinished = p.unfinished || err != nil }()
-	s.findSpareMap()
-	s.storeMap()
+	s.keepMapFile()
 	if rest = min(maxPastRest, s.cfg.Settings.EpochInterval); v.empty() {
 		return rest, nil
 	}
@@ -223,8 +222,8 @@ func (s *Service) mayAsk(gap time.Duration) bool {
 
 // nodeCount is about how many nodes there are.
 func (s *Service) nodeCount() int {
-	if m := s.directory.current.Load(); m != nil {
-		return len(m.peers)
+	if o := s.directory.newest.Load(); o != nil {
+		return o.peers
 	}
 	return s.cfg.Self.Number()
 }
