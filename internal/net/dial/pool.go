@@ -22,7 +22,7 @@ type Kept interface {
 	CloseIfIdle() bool
 }
 
-// A Pool bounds the connections that one client keeps, to all servers together (journal/wide-clients.md). Only those
+// A Pool bounds the connections that a process keeps, such as a client's to all servers together (journal/wide-clients.md). Only those
 // that are in use can take it past its bound. A nil Pool has none. It is safe for concurrent use.
 type Pool struct {
 	most int
@@ -42,15 +42,20 @@ func (p *Pool) Add(c Kept) {
 	if p == nil {
 		return
 	}
+	p.MakeRoom()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.places[c], p.kept = len(p.kept), append(p.kept, c)
+}
+
+// MakeRoom closes idle connections if the pool is full.
+func (p *Pool) MakeRoom() {
 	// Two may go, so that the pool returns to its bound after a time in which all were in use.
 	for range 2 {
 		if victim := p.victim(); victim != nil && victim.CloseIfIdle() {
 			p.Remove(victim)
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.places[c], p.kept = len(p.kept), append(p.kept, c)
 }
 
 // victim returns a connection that has long been idle, or nil if there is room or it finds none. A sample

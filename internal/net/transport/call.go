@@ -186,7 +186,10 @@ func (t *Transport) serveCalls(c *conn, socket *tls.Conn) {
 		}
 		select {
 		case slots <- struct{}{}:
+			c.answering.Add(1)
 			go func() {
+				defer c.answering.Add(-1)
+				defer c.use()
 				answer := asReply(t.config.Handler.Answer(c.peer, request))
 				t.encoding <- struct{}{}
 				reply := t.encode(id, answer)

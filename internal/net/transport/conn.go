@@ -79,6 +79,7 @@ type conn struct {
 	ctx          context.Context // ends with the connection, and has the reason as its cause
 	close        context.CancelCauseFunc
 	arriving     atomic.Int64 // the nanoseconds in which it has been in the middle of a long message
+	answering    atomic.Int32 // calls
 
 	mu               sync.Mutex
 	socket           *tls.Conn // nil until connected

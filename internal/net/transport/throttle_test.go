@@ -69,7 +69,9 @@ func testThrottleTurnsAway(t *testing.T) {
 }
 
 // LimitConnections stands in for a low limit on open files.
-func (t *Transport) LimitConnections(most int64) { t.nodes = semaphore.NewWeighted(most) }
+func (t *Transport) LimitConnections(most int) {
+	t.nodes, t.unused = semaphore.NewWeighted(int64(most)), newPlaces(most)
+}
 
 // SendsInbound reports whether the connection for a peer's messages is one that the peer dialled.
 func (t *Transport) SendsInbound(to wire.Peer) bool { return t.streamTo(to).inbound }

@@ -100,6 +100,8 @@ type Transport struct {
 	// so that a process with more callers than files can still write its log.
 	strangers     conns.Limits
 	nodes, visits *semaphore.Weighted
+	// unused closes the nodes' connections that have long been so, when their places are about to run out.
+	unused *dial.Pool
 	// encoding has a turn for each reply being encoded, so that hundreds of large
 	// ones leave cores for the process's loop.
 	encoding chan struct{}
@@ -136,6 +138,7 @@ func New(ctx context.Context, config Config) *Transport {
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
 		strangers: conns.Limits{Connections: files.Handshakes, MemoryBytes: cmp.Or(config.StrangerBytes, defaultStrangerBytes)},
 		nodes:     semaphore.NewWeighted(int64(files.Nodes)),
+		unused:    newPlaces(files.Nodes),
 		visits:    semaphore.NewWeighted(int64(files.Visits)),
 		encoding:  halfTheCores(), peers: map[wire.Peer]*peer{},
 		greetings: greetings{
@@ -216,6 +219,7 @@ func (t *Transport) serveInbound(stranger *conns.UnderTLS, socket *tls.Conn) {
 		if places.TryAcquire(1) {
 			defer places.Release(1)
 		} else {
+			t.unused.MakeRoom() // For its next try.
 			err = errors.New("it would be one too many for the limit on open files")
 		}
 	}
@@ -226,13 +230,19 @@ func (t *Transport) serveInbound(stranger *conns.UnderTLS, socket *tls.Conn) {
 		socket.NetConn().Close()
 		return
 	}
-	switch stranger.Leave(); protocol {
-	case visitProtocol:
+	if stranger.Leave(); protocol == visitProtocol {
 		t.serveVisit(socket, request)
-	case streamProtocol:
-		t.acceptStream(t.newStream(from, true), socket)
-	default:
-		t.serveCalls(t.newConn(from, true), socket)
+		return
+	}
+	c := t.newConn(from, true)
+	if c.stream = protocol == streamProtocol; !from.IsSealer() {
+		t.unused.Add(c)
+		defer t.unused.Remove(c)
+	}
+	if c.stream {
+		t.acceptStream(c, socket)
+	} else {
+		t.serveCalls(c, socket)
 	}
 }
 

@@ -306,6 +306,29 @@ func TestSealerShortOfFilesTurnsAwayNodesButNotSealers(t *testing.T) {
 	}
 }
 
+func TestASealerShortOfFilesClosesWhatANodeHasLeftOpen(t *testing.T) {
+	t.Parallel()
+	authority := pkitest.NewAuthority(t)
+	sealer := start(t, authority, wire.Sealer(1), "")
+	sealer.LimitConnections(1)
+	first, second := start(t, authority, wire.Node(1), ""), start(t, authority, wire.Node(2), "")
+	first.Learn([]wire.PeerInfo{sealer.info})
+	second.Learn([]wire.PeerInfo{sealer.info})
+	first.Send(sealer.info.ID, new(wire.Alive))
+	await(t, sealer.received)
+	// Left alone, that stream would stay for 45 s.
+	for limit := time.After(30 * time.Second); ; {
+		second.Send(sealer.info.ID, new(wire.Alive))
+		select {
+		case <-sealer.received:
+			return
+		case <-time.After(100 * time.Millisecond):
+		case <-limit:
+			t.Fatal("the second node has got no place")
+		}
+	}
+}
+
 func TestTwoPeersThatDialAtOnceComeToUseOneConnection(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	a, b := start(t, authority, wire.Node(1), ""), start(t, authority, wire.Node(2), "")
