@@ -25,11 +25,14 @@ const minLaneDomains = 32
 // A group is the nodes, by index, that hold some shards together.
 type group [Replicas]int
 
+// in returns the nodes that have g's places in a lane.
+func (g group) in(lane []int) group { return group{lane[g[0]], lane[g[1]], lane[g[2]]} }
+
 // Members returns the nodes that hold each shard, preferred primary first.
 //
 // No two of a shard's nodes share a failure domain (R12), and they are in as
 // many sites as there are, up to one each. Within those rules, replicas and
-// primaries are spread evenly. The result depends only on the arguments.
+// primaries are spread evenly, over the nodes or, if those are many and small, over the machines. The result depends only on the arguments.
 func Members(nodes []wire.PeerInfo, shards int) ([][]wire.Peer, error) {
 	perSite, err := replicasPerSite(nodes)
 	if err != nil {
@@ -40,14 +43,20 @@ func Members(nodes []wire.PeerInfo, shards int) ([][]wire.Peer, error) {
 	for _, n := range lanes[0] {
 		firsts = append(firsts, nodes[n])
 	}
-	var groups []group
-	for _, g := range formGroups(firsts, min((shards+len(lanes)-1)/len(lanes), len(firsts)*groupsPerNode/Replicas), perSite) {
-		for _, lane := range lanes {
-			groups = append(groups, group{lane[g[0]], lane[g[1]], lane[g[2]]})
+	var held []group
+	if perNode := max(1, shards*Replicas/len(nodes)/shardsPerGroup); len(nodes) >= CrowdNodes && perNode < groupsPerNode {
+		held = assign(crowdGroups(lanes, firsts, perNode, perSite), len(nodes), shards)
+		leadByGroups(held, nodes)
+	} else {
+		var groups []group
+		for _, g := range formGroups(firsts, min((shards+len(lanes)-1)/len(lanes), len(firsts)*groupsPerNode/Replicas), perSite) {
+			for _, lane := range lanes {
+				groups = append(groups, g.in(lane))
+			}
 		}
+		held = assign(groups, len(nodes), shards)
+		spreadPrimaries(held, len(nodes))
 	}
-	held := assign(groups, len(nodes), shards)
-	spreadPrimaries(held, len(nodes))
 	members := make([][]wire.Peer, shards)
 	for s, g := range held {
 		for _, n := range g {

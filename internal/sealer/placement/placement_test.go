@@ -22,7 +22,7 @@ func cluster(machines, perMachine, sites int) []wire.PeerInfo {
 func TestMembers(t *testing.T) {
 	for _, c := range []struct{ machines, perMachine, sites, shards int }{
 		{3, 1, 1, 1}, {5, 1, 1, 16}, {4, 4, 1, 8192}, {16, 1, 1, 8192}, {16, 1, 2, 1024}, {17, 1, 1, 256},
-		{30, 3, 3, 8192}, {1000, 3, 1, 8192}, {1000, 30, 5, 8192},
+		{30, 3, 3, 8192}, {246, 1, 1, 8192}, {1000, 30, 5, 8192},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			nodes := cluster(c.machines, c.perMachine, c.sites)
@@ -125,5 +125,47 @@ func TestMachineSharesShardsWithFewOthers(t *testing.T) {
 		if got := len(met) - 1; got > 2*groupsPerNode {
 			t.Errorf("%s shares shards with %d machines, want at most %d", domain, got, 2*groupsPerNode)
 		}
+	}
+}
+
+func TestACrowdHasFewPeersAndEvenMachines(t *testing.T) {
+	for _, c := range []struct{ machines, perMachine, sites, shards, peers int }{
+		{1000, 3, 1, 8192, 4}, {100, 30, 1, 8192, 4}, {100, 100, 1, 8192, 4}, {300, 100, 3, 8192, 4}, {6, 22, 1, 352, 4}, {100, 10, 1, 8192, 8},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			nodes := cluster(c.machines, c.perMachine, c.sites)
+			members, err := Members(nodes, c.shards)
+			if err != nil {
+				t.Fatal(err)
+			}
+			replicas, primaries, leaders := make([]int, c.machines), make([]int, c.machines), map[wire.Peer]bool{}
+			peers, held := map[wire.Peer]map[wire.Peer]bool{}, make([]int, len(nodes))
+			for shard, holders := range members {
+				machines := map[int]bool{}
+				primaries[int(holders[0]-1)/c.perMachine]++
+				leaders[holders[0]] = true
+				for _, p := range holders {
+					machines[int(p-1)/c.perMachine] = true
+					held[p-1]++
+					if replicas[int(p-1)/c.perMachine]++; peers[p] == nil {
+						peers[p] = map[wire.Peer]bool{}
+					}
+					for _, other := range holders {
+						peers[p][other] = true
+					}
+				}
+				if len(machines) != Replicas {
+					t.Fatalf("shard %d is on the machines %v", shard, machines)
+				}
+			}
+			mostPeers := len(slices.MaxFunc(slices.Collect(maps.Values(peers)), func(a, b map[wire.Peer]bool) int { return len(a) - len(b) })) - 1
+			report := fmt.Sprintf("a machine has %d to %d replicas and %d to %d primaries; a node %d to %d replicas and up to %d peers; %d lead",
+				slices.Min(replicas), slices.Max(replicas), slices.Min(primaries), slices.Max(primaries), slices.Min(held), slices.Max(held), mostPeers, len(leaders))
+			t.Log(report)
+			// A node may lead one group more than another.
+			if mean := c.shards / c.machines; slices.Max(replicas) > 3*mean*5/4+3 || slices.Max(primaries) > mean*5/4+2*shardsPerGroup || mostPeers > c.peers {
+				t.Error(report)
+			}
+		})
 	}
 }

@@ -22,6 +22,8 @@ const (
 	// maxPrefers bounds the primaries that change in one epoch. Each new one
 	// computes its shard's opening terms from nothing.
 	maxPrefers = 32
+	// A load is light if it is under one part in lightPart of what makes a shard split.
+	lightPart = 16
 )
 
 // settled reports whether a shard may be disturbed merely to even things out.
@@ -109,7 +111,7 @@ func (r *round) spreadPrimaries() {
 		if r.full() || r.prefers >= maxPrefers {
 			return
 		}
-		if !r.mayChangePrimary(s) {
+		if !r.mayChangePrimary(s) || r.leadsLightly(r.host(s.Members[0])) {
 			continue
 		}
 		to := r.leastLeading(s.Members[1:], func(h *host) bool { return h.usable && s.successors[h.ID] == 0 })
@@ -117,6 +119,11 @@ func (r *round) spreadPrimaries() {
 			r.prefer(s, to)
 		}
 	}
+}
+
+// leadsLightly reports whether h is one of a crowd, and has so few writes that they cost less together than spread.
+func (r *round) leadsLightly(h *host) bool {
+	return len(r.lightest) >= placement.CrowdNodes && h.usable && r.paces[h.ID.Number()].handicap == 0 && h.ledLoad*lightPart < float64(r.policy.SplitWrites)
 }
 
 // mayChangePrimary is settled for a change that copies nothing. It need not wait for a

@@ -131,6 +131,7 @@ type host struct {
 	// weight and leads are of the shards that it is a member of, and that it is
 	// the preferred primary of, once the moves under way have ended.
 	weight, leads float64
+	ledLoad       float64 // the load of the latter, as of the start of the round
 	replicas      int
 	caching       bool
 	surging       bool               // see surgePlans
@@ -335,6 +336,7 @@ func (r *round) weigh(hosts int) {
 		s.coming = s.growth * foresight.Seconds() / size
 		r.meanForecast += (s.weight + s.coming) * float64(len(s.Members)) / float64(hosts)
 		r.host(s.Members[0]).leads += s.weight
+		r.host(s.Members[0]).ledLoad += s.load
 		for _, p := range s.Members {
 			r.host(p).coming += s.coming
 			r.host(p).weight += s.weight
