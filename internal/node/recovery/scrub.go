@@ -16,7 +16,8 @@ const (
 	scrubPeriod    = 6 * time.Hour
 	minScrubRest   = 2 * time.Second
 	leastScrubRate = 2 << 10
-	// A piece counts as leastPieceBytes or more, since it opens files however little it reads.
+	// A piece counts as leastPieceBytes or more, since it opens files however little it reads. A small store's
+	// pieces are no larger either: the nodes of one machine start together, and would all make thousands of reads at once.
 	leastPieceBytes = 60 << 10
 )
 
@@ -84,8 +85,14 @@ func (s *scrubber) tick(list func() []scrubbed) []Job {
 	}
 	var versions []scrubbed
 	var bytes, storedBytes int64
-	for _, v := range list() {
-		if storedBytes += v.sizeBytes; s.next.compare(v) <= 0 && bytes < scrubBytes {
+	all := list()
+	for _, v := range all {
+		storedBytes += v.sizeBytes
+	}
+	perSecond := max(storedBytes/int64(scrubPeriod/time.Second), leastScrubRate)
+	pieceBytes := min(perSecond*(leastPieceBytes/leastScrubRate), scrubBytes)
+	for _, v := range all {
+		if s.next.compare(v) <= 0 && bytes < pieceBytes {
 			versions, bytes = append(versions, v), bytes+v.sizeBytes
 		}
 	}
@@ -93,19 +100,18 @@ func (s *scrubber) tick(list func() []scrubbed) []Job {
 		s.next, s.dueAt = scrubPlace{}, now+minScrubRest
 		return nil
 	}
-	perSecond := max(storedBytes/int64(scrubPeriod/time.Second), leastScrubRate)
-	s.running, s.dueAt = true, now+max(time.Duration(min(max(bytes, leastPieceBytes), scrubBytes))*time.Second/time.Duration(perSecond), minScrubRest)
+	s.running, s.dueAt = true, now+max(time.Duration(min(max(bytes, leastPieceBytes), pieceBytes))*time.Second/time.Duration(perSecond), minScrubRest)
 	at := s.next
 	// A piece of small pages is thousands of reads. Writes must not wait for a core meanwhile.
-	return job(machine.Upkeep, func() { at = s.scrub(versions, at) }, func() []Job {
+	return job(machine.Upkeep, func() { at = s.scrub(versions, at, int(pieceBytes)) }, func() []Job {
 		s.running, s.next = false, at
-		s.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
+		s.counts.ScrubbedBytes += uint64(min(bytes, pieceBytes))
 		return nil
 	})
 }
 
 // scrub runs in a job. It reads from a place on, and returns where to go on.
-func (s *scrubber) scrub(versions []scrubbed, at scrubPlace) scrubPlace {
+func (s *scrubber) scrub(versions []scrubbed, at scrubPlace, pieceBytes int) scrubPlace {
 	if s.reopens && at.shard == 0 && at.seq == 0 && at.key == nil {
 		s.store.Reopen()
 	}
@@ -118,7 +124,7 @@ func (s *scrubber) scrub(versions []scrubbed, at scrubPlace) scrubPlace {
 			v.version, err = s.store.At(v.shard, v.seq)
 		}
 		if err == nil {
-			at.key, err = s.store.Scrub(v.version, at.key, scrubBytes)
+			at.key, err = s.store.Scrub(v.version, at.key, pieceBytes)
 		}
 		switch {
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrNotKept):
