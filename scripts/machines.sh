@@ -17,7 +17,7 @@
 #   preload CONFIG I/N [flags]
 #   run CONFIG I/N ROUND TIME [flags]   from that Unix time, one round for each of RATES, GAP seconds apart
 # On a machine that watches:
-#   observe CONFIG             prints the status every 2 s, until it is stopped
+#   observe CONFIG             prints the status every 2 s, and 1 s more for each 2,000 NODES, until it is stopped
 #   record CONFIG FILE [flags] records a history, and prints its verdict and when each root came
 # With all that those steps printed, in any order, on standard input (this needs jq):
 #   report                     joins each round's parts, and shows its first minute by itself
@@ -57,6 +57,10 @@ init)
 		for host in "${@:2}"; do echo "$host,$((NODES / ($# - 1))),0"; done
 		for host in ${SEALER_HOSTS:-}; do echo "$host,0,1"; done
 	} | "$PROGRAM" init --dir "$1" "${registry_flags[@]}" ${SHARD_NUMBERS:+--shard-numbers "$SHARD_NUMBERS"} --machines /dev/stdin
+	# A machine with a hundred nodes has hundreds of small files, and all machines fetch at once.
+	for host in "${@:2}"; do
+		compgen -G "$1/machines/$host/sealer-*" >/dev/null || tar -C "$1/machines/$host" -czf "$1/machines/$host.tgz" .
+	done
 	touch "$1/made"
 	echo "made after $SECONDS s"
 	;;
@@ -84,7 +88,14 @@ fetch)
 	if [ -z "$host" ]; then
 		printf '%s\n' client.json authority.pem operator.pem | pull "$url" "$folder"
 	else
-		pull_tree "$url/machines/$host" "$folder"
+		mkdir -p "$folder"
+		if get --head "$url/machines/$host.tgz" >/dev/null; then
+			get --output "$folder/all.tgz" "$url/machines/$host.tgz"
+			tar -C "$folder" -xzf "$folder/all.tgz"
+			rm "$folder/all.tgz"
+		else
+			pull_tree "$url/machines/$host" "$folder"
+		fi
 		for node in "$folder"/node-*; do [ ! -d "$node" ] || on_large_disk "$node/data/pages" "${node##*/}"; done
 		sync
 	fi
@@ -113,8 +124,8 @@ run)
 	exit "$status"
 	;;
 observe)
-	while sleep 2; do
-		if state=$(timeout 5 "$PROGRAM" --config "$1" --json status 2>/dev/null); then echo "{\"time\":$EPOCHSECONDS,${state#?}"; fi
+	while sleep $((2 + NODES / 2000)); do
+		if state=$(timeout $((5 + NODES / 2000)) "$PROGRAM" --config "$1" --json status 2>/dev/null); then echo "{\"time\":$EPOCHSECONDS,${state#?}"; fi
 	done
 	;;
 record)
