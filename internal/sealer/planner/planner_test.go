@@ -40,6 +40,23 @@ func TestTheRegistryLoadMovesNothing(t *testing.T) {
 	}
 }
 
+func TestSmallNodesLeadTheirShardsTogetherUntilTheLoadIsHeavy(t *testing.T) {
+	const nodes, shards = 300, 800
+	w := newWorld(t, nodes, shards)
+	for _, c := range []struct {
+		writes    uint64
+		mostLeads float64
+	}{{50, 3}, {1000, 1.5}} {
+		for i := range shards {
+			w.loads[i] = wire.Load{Records: fullRecords / 2, Writes: c.writes}
+		}
+		w.run(60)
+		if got := w.census().mostLeads; got > c.mostLeads+0.01 || got < c.mostLeads-0.5 || len(w.plans) != w.counts[ledger.Prefer] {
+			t.Errorf("at %d writes a beat a node leads %.2f times the mean after %v, want %v", c.writes, got, w.counts, c.mostLeads)
+		}
+	}
+}
+
 func TestKeysInOneShardSpreadOverAllNodes(t *testing.T) {
 	for _, size := range [][2]int{{12, 16}, {200, 2048}} {
 		nodes, shards := size[0], size[1]

@@ -111,19 +111,34 @@ func (r *round) spreadPrimaries() {
 		if r.full() || r.prefers >= maxPrefers {
 			return
 		}
-		if !r.mayChangePrimary(s) || r.leadsLightly(r.host(s.Members[0])) {
+		if !r.mayChangePrimary(s) {
 			continue
 		}
 		to := r.leastLeading(s.Members[1:], func(h *host) bool { return h.usable && s.successors[h.ID] == 0 })
-		if to != nil && r.evensLeads(s, to) {
+		if to != nil && r.evensLeads(s, to) && !r.ledTogether(s) {
 			r.prefer(s, to)
 		}
 	}
 }
 
-// leadsLightly reports whether h is one of a crowd, and has so few writes that they cost less together than spread.
-func (r *round) leadsLightly(h *host) bool {
-	return len(r.lightest) >= placement.CrowdNodes && h.usable && r.paces[h.ID.Number()].handicap == 0 && h.ledLoad*lightPart < float64(r.policy.SplitWrites)
+// ledTogether reports whether s is one of several shards with the same members and the same primary, in a crowd, and
+// that node has so few writes that they cost less together than spread.
+func (r *round) ledTogether(s *shard) bool {
+	h := r.host(s.Members[0])
+	if len(r.lightest) < placement.CrowdNodes || !h.usable || r.paces[h.ID.Number()].handicap > 0 || h.ledLoad*lightPart >= float64(r.policy.SplitWrites) {
+		return false
+	}
+	together := 0
+	for _, number := range h.Holds {
+		members := r.numbered[number].Members
+		if slices.ContainsFunc(members, func(p wire.Peer) bool { return !slices.Contains(s.Members, p) }) {
+			continue
+		} else if members[0] != h.ID {
+			return false
+		}
+		together++
+	}
+	return together > 1
 }
 
 // mayChangePrimary is settled for a change that copies nothing. It need not wait for a
