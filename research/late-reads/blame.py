@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Says where the time of slow reads went. Its arguments are the folder of the logs, and the milliseconds from which a read is slow."""
+import bisect
 import collections
 import glob
 import sys
@@ -19,16 +20,21 @@ def main(folder: str, limit_ms: float) -> None:
     reads = [r for r in reads if r[0] > reads[0][0] + 3e6]
     spent, worst, phases = collections.Counter(), collections.Counter(), collections.Counter()
     slow = hedged = 0
+    for each in steps.values():
+        each.sort()
+
+    def between(key: str, start: int, end: int) -> list:
+        return steps[key][bisect.bisect(steps[key], (start,)):bisect.bisect(steps[key], (end + 1,))]
+
     for due, done, _, (started, _), _, key in reads:
-        mine = sorted(s for s in steps[key] if int(started) <= s[0] <= done)
-        requests = [s for s in mine if s[2] == "request"]
+        requests = [s for s in between(key, int(started), done) if s[2] == "request"]
         hedged += len({r[3][0] for r in requests}) > 1
         if done - due < limit_ms * 1000 or not requests:
             continue
         slow += 1
         parts = collections.Counter({"the load machine, before": int(started) - due, "the client's queue": requests[0][0] - int(started)})
-        served = [s for s in steps[key] if s[2] != "request" and requests[0][0] <= s[0] <= requests[0][1]]
-        served = sorted(s for s in served if s[4] == min(served)[4])
+        served = [s for s in between(key, *requests[0][:2]) if s[2] != "request"]
+        served = [s for s in served if s[4] == served[0][4]]
         at = requests[0][0]
         for i, (began, ended, kind, more, _, _) in enumerate(served):
             parts["between a node's steps" if i else "the socket, until the node looks"] += max(0, min(began, done) - at)
