@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Writes a build overlay that logs each step of each read. Run it in the checkout's root, with a folder for the overlay."""
+"""Writes a build overlay that logs each step of each read, to a file for each process in $STEPS or /tmp/steps. Run it in the checkout's root:
+
+    research/late-reads/overlay.py FOLDER && go build -overlay FOLDER/overlay.json ./cmd/shardroot
+"""
 import json
 import os
 import sys
@@ -8,6 +11,7 @@ LOGGER = """package steps
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"os"
 	"sync"
@@ -15,12 +19,12 @@ import (
 )
 
 var mu sync.Mutex
+var left = 800_000 // lines
 
 var out = sync.OnceValue(func() *bufio.Writer {
-	f, err := os.Create(fmt.Sprintf("%s/%d", os.Getenv("STEPS"), os.Getpid()))
-	if err != nil {
-		panic(err)
-	}
+	dir := cmp.Or(os.Getenv("STEPS"), "/tmp/steps")
+	os.MkdirAll(dir, 0o755)
+	f, _ := os.Create(fmt.Sprintf("%s/%d", dir, os.Getpid()))
 	w := bufio.NewWriterSize(f, 8<<20)
 	go func() {
 		for range time.Tick(time.Second) {
@@ -36,6 +40,9 @@ func Log(kind string, key []byte, began time.Time, more ...any) {
 	now, w := time.Now(), out()
 	mu.Lock()
 	defer mu.Unlock()
+	if left--; left < 0 {
+		return
+	}
 	fmt.Fprintf(w, "%s k%x %d %d ", kind, key[max(0, len(key)-6):], began.UnixMicro(), now.UnixMicro())
 	fmt.Fprintln(w, more...)
 }
@@ -48,7 +55,7 @@ EDITS = {
     ],
     "internal/client/remote/readqueue.go": [
         ("	answer, err := FetchBinary[httpwire.Answer](ctx, n, httpwire.PathKey", "	began := time.Now()\n"),
-        ("	read.Deliver(Reply[httpwire.Answer]{n, answer, err})", '	steps.Log("request", read.Query.Key, began, n.URL, read.Query.MinEpoch, CodeOf(err))\n'),
+        ("	read.Deliver(Reply[httpwire.Answer]{n, answer, err})", '	steps.Log("request", read.Query.Key, began, n.URL, read.Query.MinEpoch, cmp.Or(answer, &httpwire.Answer{}).Epoch, CodeOf(err))\n'),
     ],
     "internal/node/api/shortcut.go": [
         ("	lookups := g.lookups[:n]\n", "	began := time.Now()\n"),
@@ -58,6 +65,9 @@ EDITS = {
         ("	epoch, err := s.epoch(x, x.q.Key)\n",
          '	defer func(at time.Time, behind bool) { steps.Log("alone", x.q.Key, at, behind) }(time.Now(), max(x.q.MinEpoch, x.q.Epoch.N) > s.prover.Newest().Epoch)\n'),
     ],
+    "client/roots.go": [
+        ("	if s.Epoch > c.log.floor() {", '	defer steps.Log("root", nil, time.Now(), s.Epoch)\n'),
+    ],
     "internal/node/reads/publish.go": [
         ("	v, err := s.extend(old, n, versions)\n", '	defer steps.Log("publish", nil, time.Now(), n.Epoch)\n'),
     ],
@@ -66,6 +76,7 @@ EDITS = {
 
 def main(folder: str) -> None:
     replace = {}
+    os.makedirs(folder, exist_ok=True)
 
     def put(path: str, text: str) -> None:
         replace[os.path.abspath(path)] = os.path.join(folder, path.replace("/", "_"))
