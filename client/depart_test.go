@@ -52,7 +52,7 @@ func TestAWriteThatWasSignedAndNeverLeftCannotLandTwiceOrAfterARefusal(t *testin
 	leaf := sha256.Sum256(slices.Concat(neighbour.Proof.Group.Salt[:], []byte{0, 2}, digest[:]))
 	rebuilt := &wire.Write{ID: neighbour.ID, Key: sent.Key, Proof: wire.WriteProof{Group: neighbour.Proof.Group, Index: 1, Path: leaf[:wire.GroupHashBytes]}}
 	rebuilt.ID.Nonce[15]++
-	checker, err := signing.NewChecker(signingtest.Authority())
+	checker, err := signing.NewChecker(signingtest.Authority(), 20<<20)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,7 @@ import (
 
 // answerParts checks each part as a primary would, and applies none.
 func (n *fakeNode) answerParts(number uint64, parts []wire.Txn) (runs []httpwire.Run, _ httpwire.Proven) {
-	checker := must(signing.NewChecker([]byte(n.config.CA)))
+	checker := must(signing.NewChecker([]byte(n.config.CA), 20<<20))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var claims []claim

@@ -96,7 +96,14 @@ type ShardChain struct {
 }
 
 // Bytes encodes p.
-func (p OutcomeProof) Bytes() []byte { return codec.Append(nil, codec.Func(p.walk)) }
+func (p OutcomeProof) Bytes() []byte {
+	const leafBytes = 128 // beside its keys, and with the lengths around it
+	size := 0
+	for i := range p {
+		size += leafBytes + len(p[i].Leaf.Lo) + len(p[i].Leaf.Hi) + len(p[i].Path)*tlog.HashSize + len(p[i].Cuts)
+	}
+	return codec.Append(make([]byte, 0, size), codec.Func(p.walk))
+}
 
 func (p *OutcomeProof) walk(c *codec.C) {
 	c.Version(outcomesFormat)

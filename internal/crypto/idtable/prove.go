@@ -41,6 +41,9 @@ type Search struct {
 	cuts                   [][]byte // newest first
 }
 
+// usualProofBytes show one write among the few dozen of a cut.
+const usualProofBytes = 384
+
 // A leafSet has a bit for each leaf that a proof shows of a table.
 type leafSet []uint64
 
@@ -77,7 +80,7 @@ func (s *Search) Add(cut *Cut) {
 		s.showFound(t.Entries(), shown[i])
 	}
 	s.showAbsent(cut, shown)
-	out := binary.AppendUvarint(nil, cut.Epoch)
+	out := binary.AppendUvarint(make([]byte, 0, usualProofBytes), cut.Epoch)
 	for i, t := range cut.tables() {
 		out = t.appendProof(out, shown[i])
 	}
@@ -144,7 +147,11 @@ func (s *Search) Answered() int {
 
 // Proof returns the proof of all that the search has found, and of the absence of other writes as far as its cuts reach.
 func (s *Search) Proof() []byte {
-	out := binary.AppendUvarint(append([]byte(nil), s.start.Hash[:]...), s.start.Epoch)
+	size := len(s.start.Hash) + 2*binary.MaxVarintLen64
+	for _, cut := range s.cuts {
+		size += len(cut)
+	}
+	out := binary.AppendUvarint(append(make([]byte, 0, size), s.start.Hash[:]...), s.start.Epoch)
 	out = binary.AppendUvarint(out, uint64(len(s.cuts)))
 	for _, cut := range slices.Backward(s.cuts) {
 		out = append(out, cut...)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
@@ -23,6 +25,19 @@ type Signer struct {
 	// own key. Without a Voucher the writes are unsigned.
 	Key     [32]byte
 	Voucher []byte
+
+	checked any
+}
+
+// SetChecked has a checker's own copy lead to what that found, which spares a search for each write. It is not sent.
+func (s *Signer) SetChecked(found any) { s.checked = found }
+
+// Checked returns that, or nil.
+func (s *Signer) Checked() any { return s.checked }
+
+// Equal reports whether two signers have the same bytes.
+func (s *Signer) Equal(other *Signer) bool {
+	return s.Key == other.Key && bytes.Equal(s.Certificate, other.Certificate) && bytes.Equal(s.Voucher, other.Voucher)
 }
 
 // Walk implements codec.Walker.

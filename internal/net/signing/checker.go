@@ -1,26 +1,27 @@
 package signing
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/binary"
 	"hash/maphash"
 	"sync"
 	"time"
 
 	"filippo.io/edwards25519"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
-// The sizes of a Checker's caches. Together they take at most about 20 MiB, and that
-// only on a node that hears from so many publishers. A miss costs time and nothing else.
+// A miss in a Checker's caches costs time and nothing else.
 const (
-	// keptPublishers spares a node two P-256 checks for each write of a crowd.
-	keptPublishers = 8192
-	// keptRoots covers the seconds in which a group's writes reach a node.
-	keptRoots = 4096
+	// It keeps publishers in three quarters of its memory, and of many more only that they are certified.
+	// That spares two P-256 checks, which take ten times as long as to read a certificate again. These are the bytes of an entry.
+	publisherBytes, certifiedBytes = 1280, 80
+	// keptRoots covers the seconds in which a group's writes reach a node. They take up to 2 MiB more.
+	keptRoots = 8192
 )
 
 // A Publisher is a wire.Signer whose certificate and voucher have been checked.
@@ -32,8 +33,9 @@ type Publisher struct {
 	// CertificateHash names it in the list of those who need not sign.
 	CertificateHash wire.Hash
 
-	signer wire.Signer
-	key    *edwards25519.Point // nil if its writes are unsigned
+	checker *Checker
+	signer  wire.Signer
+	key     *edwards25519.Point // nil if its writes are unsigned
 }
 
 // Signs reports whether the publisher's writes were signed. If not, they show only
@@ -50,6 +52,7 @@ type Checker struct {
 	registry   wire.Hash
 	seed       maphash.Seed
 	publishers cache[uint64, *Publisher]
+	certified  cache[wire.Hash, struct{}] // by the hash of the whole signer, since a publisher could make two collide in half of it
 	roots      cache[uint64, *signedRoot] // by their nameOf
 }
 
@@ -61,27 +64,30 @@ type signedRoot struct {
 	root  treeHash
 }
 
-// NewChecker returns a checker for the publishers of an authority, whose
-// certificate is in PEM.
-func NewChecker(authority []byte) (*Checker, error) {
+// NewChecker returns a checker for the publishers of an authority, whose certificate
+// is in PEM. It takes up to about memoryBytes, and that only once it has heard from so many.
+func NewChecker(authority []byte, memoryBytes int64) (*Checker, error) {
 	cert, err := pki.ParseCertificate(authority)
 	if err != nil {
 		return nil, err
 	}
 	c := &Checker{authority: cert, registry: pki.Fingerprint(cert), seed: maphash.MakeSeed()}
-	c.publishers.size, c.roots.size = keptPublishers, keptRoots
+	c.publishers.size, c.certified.size = int(memoryBytes*3/4/publisherBytes), int(memoryBytes/4/certifiedBytes)
+	c.roots.size = keptRoots
 	return c, nil
 }
 
 // Publisher returns who s names, or nil if the authority has not certified it.
 func (c *Checker) Publisher(s *wire.Signer) *Publisher {
+	if p, ok := s.Checked().(*Publisher); ok && s == &p.signer && p.checker == c {
+		return p
+	}
 	// Each ends in a signature, which tells it from the others.
 	const tellingBytes = 16
 	name := maphash.Bytes(c.seed, s.Certificate[max(0, len(s.Certificate)-tellingBytes):]) +
 		maphash.Bytes(c.seed, s.Voucher[max(0, len(s.Voucher)-tellingBytes):])
 	p, ok := c.publishers.get(name)
-	if ok && (s == &p.signer ||
-		p.signer.Key == s.Key && bytes.Equal(p.signer.Certificate, s.Certificate) && bytes.Equal(p.signer.Voucher, s.Voucher)) {
+	if ok && p.signer.Equal(s) {
 		return p
 	}
 	if p = c.certify(s); p != nil {
@@ -92,23 +98,33 @@ func (c *Checker) Publisher(s *wire.Signer) *Publisher {
 
 func (c *Checker) certify(s *wire.Signer) *Publisher {
 	// The copy lets go of the message that s came in.
-	p := &Publisher{signer: wire.Signer{Certificate: bytes.Clone(s.Certificate), Key: s.Key, Voucher: bytes.Clone(s.Voucher)}}
+	spelled := codec.Append(make([]byte, 0, len(s.Certificate)+len(s.Key)+len(s.Voucher)+2*binary.MaxVarintLen32), s)
+	p, hash := &Publisher{checker: c}, wire.Hash(sha256.Sum256(spelled))
+	if codec.Decode(spelled, &p.signer) != nil {
+		return nil
+	}
 	cert, err := x509.ParseCertificate(p.signer.Certificate)
-	if err != nil || cert.CheckSignatureFrom(c.authority) != nil {
+	if err != nil {
 		return nil
 	}
 	if p.Identity, err = pki.IdentityOf(cert); err != nil || p.Role != pki.Publisher {
 		return nil
 	}
+	if len(s.Voucher) > 0 {
+		if p.key, err = new(edwards25519.Point).SetBytes(s.Key[:]); err != nil {
+			return nil
+		}
+	}
+	if _, known := c.certified.get(hash); !known {
+		if cert.CheckSignatureFrom(c.authority) != nil ||
+			p.Signs() && (anyoneSignsFor(p.key) || cert.CheckSignature(x509.ECDSAWithSHA256, voucherMessage(&s.Key), s.Voucher) != nil) {
+			return nil
+		}
+		c.certified.put(hash, struct{}{})
+	}
+	p.signer.SetChecked(p)
 	p.Expires, p.CertificateHash = cert.NotAfter, sha256.Sum256(cert.Raw)
 	p.Fingerprints = [2]wire.Hash{pki.Fingerprint(cert), p.Fingerprint()}
-	if len(s.Voucher) == 0 {
-		return p
-	}
-	p.key, err = new(edwards25519.Point).SetBytes(s.Key[:])
-	if err != nil || anyoneSignsFor(p.key) || cert.CheckSignature(x509.ECDSAWithSHA256, voucherMessage(&s.Key), s.Voucher) != nil {
-		return nil
-	}
 	return p
 }
 

@@ -25,7 +25,7 @@ func must(t testing.TB, err error) {
 }
 
 func newChecker(t testing.TB, authority []byte) *signing.Checker {
-	c, err := signing.NewChecker(authority)
+	c, err := signing.NewChecker(authority, 20<<20)
 	must(t, err)
 	return c
 }
@@ -251,6 +251,59 @@ func BenchmarkCheck(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// crowdOf returns one write of each of so many publishers, as a peer would send it.
+func crowdOf(t testing.TB, authority *pkitest.Authority, count int) (writes []*wire.Write) {
+	for i := range count {
+		writes = append(writes, signed(newSigner(t, authority, pki.Identity{Role: pki.Publisher, Name: fmt.Sprint("p", i)}), 1)...)
+	}
+	return writes
+}
+
+// BenchmarkPublishers has them take turns, which is the worst order for a cache.
+func BenchmarkPublishers(b *testing.B) {
+	authority := pkitest.NewAuthority(b)
+	all := crowdOf(b, authority, 100_000)
+	for _, shape := range []struct{ publishers, mebibytes int }{{1000, 180}, {100_000, 180}, {100_000, 30}, {100_000, 4}} {
+		b.Run(fmt.Sprint(shape.publishers, "-in-", shape.mebibytes, "MiB"), func(b *testing.B) {
+			checker, err := signing.NewChecker(authority.Certificate(), int64(shape.mebibytes)<<20)
+			must(b, err)
+			writes, next := all[:shape.publishers], 0
+			checker.Check(writes)
+			const atOnce = 250
+			for b.Loop() {
+				if slices.Contains(checker.Check(writes[next:next+atOnce]), nil) {
+					b.Fatal("a write was refused")
+				}
+				next = (next + atOnce) % len(writes)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*atOnce), "ns/write")
+		})
+	}
+}
+
+func TestAPublisherThatIsOnlyKnownAsCertifiedIsJudgedAsBefore(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	writes := crowdOf(t, authority, 40)
+	checker, err := signing.NewChecker(authority.Certificate(), 32<<10) // It keeps under 20 whole.
+	must(t, err)
+	first := checker.Check(writes)
+	for i, again := range checker.Check(writes) {
+		if again == nil || again.Name != first[i].Name || again.Fingerprints != first[i].Fingerprints || again.Expires != first[i].Expires || !again.Signs() {
+			t.Fatalf("publisher %d was %+v, and is now %+v", i, first[i], again)
+		}
+	}
+	for i := 1; i < len(first); i++ {
+		// A copy of the checker's own signer, with another's certified key.
+		forged := *first[i].Signer()
+		if forged.Key = first[i-1].Signer().Key; checker.Publisher(&forged) != nil {
+			t.Fatalf("publisher %d passes with another's key", i)
+		}
+	}
+	if newChecker(t, signingtest.Authority()).Publisher(first[0].Signer()) != nil {
+		t.Error("another registry's checker takes this one's word")
 	}
 }
 

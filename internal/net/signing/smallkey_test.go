@@ -13,7 +13,7 @@ func TestAWriteKeyOfSmallOrderNamesNoPublisher(t *testing.T) {
 	pair, errPair := authority.Issue(pki.Identity{Role: pki.Publisher, Name: "acme"}, pki.DefaultLifetime)
 	key, errKey := pki.ParseKey(pair.PEM())
 	signer, errSigner := NewSigner(authority.Certificate(), pair.PEM())
-	checker, errChecker := NewChecker(authority.Certificate())
+	checker, errChecker := NewChecker(authority.Certificate(), 20<<20)
 	if errPair != nil || errKey != nil || errSigner != nil || errChecker != nil {
 		t.Fatal(errPair, errKey, errSigner, errChecker)
 	}

@@ -2,7 +2,6 @@ package ids
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -159,21 +158,17 @@ func (p *proving) best(list []*view, items []httpwire.Inquired) (best httpwire.P
 
 // prove also returns how many items the proof answers, and whether it lacks the newest cut of a shard.
 func (p *proving) prove(v *view, items []httpwire.Inquired) (proof verify.OutcomeProof, answered int, lacking bool) {
-	leaves, asked := v.leaves(), map[int][]idtable.Question{}
-	at := -1
-	for i := range items {
-		if at = shardOf(leaves, items[i].Key, at); at >= 0 {
-			asked[at] = append(asked[at], idtable.Question{ID: items[i].Fingerprint, IDEpoch: items[i].IDEpoch})
-		}
-	}
+	leaves := v.leaves()
+	shards, questions := byShard(leaves, items)
+	proof = make(verify.OutcomeProof, 0, len(shards))
 	sizeBytes := 0
-	for _, i := range slices.Sorted(maps.Keys(asked)) {
-		stated, ok := v.path(leaves[i].Number)
+	for _, s := range shards {
+		stated, ok := v.stated(s.leaf)
 		if !ok || sizeBytes >= proofBytes || p.readBytes >= diskBytes {
 			continue
 		}
 		end := idtable.Link{Hash: stated.IDs, Epoch: stated.CutEpoch}
-		search := idtable.NewSearch(end, asked[i], min(p.absenceBytes, max(1, p.absenceBytes/len(asked))))
+		search := idtable.NewSearch(end, questions[s.first:s.end:s.end], min(p.absenceBytes, max(1, p.absenceBytes/len(shards))))
 		p.follow(search, stated.Lo)
 		if next, needed := search.Next(); needed && next == end {
 			lacking = true
@@ -184,6 +179,29 @@ func (p *proving) prove(v *view, items []httpwire.Inquired) (proof verify.Outcom
 		}
 	}
 	return proof, answered, lacking
+}
+
+// A run is the questions of one shard.
+type run struct{ leaf, first, end int }
+
+// byShard returns the questions of the items that some leaves cover, in the order of those, and otherwise as they came.
+func byShard(leaves []verify.ShardLeaf, items []httpwire.Inquired) (runs []run, _ []idtable.Question) {
+	order, at := make([]uint64, 0, len(items)), -1
+	for i := range items {
+		if at = shardOf(leaves, items[i].Key, at); at >= 0 {
+			order = append(order, uint64(at)<<32|uint64(i))
+		}
+	}
+	slices.Sort(order)
+	runs, questions := make([]run, 0, min(len(order), len(leaves))), make([]idtable.Question, len(order))
+	for n, place := range order {
+		leaf, item := int(place>>32), &items[uint32(place)]
+		if len(runs) == 0 || runs[len(runs)-1].leaf != leaf {
+			runs = append(runs, run{leaf: leaf, first: n})
+		}
+		runs[len(runs)-1].end, questions[n] = n+1, idtable.Question{ID: item.Fingerprint, IDEpoch: item.IDEpoch}
+	}
+	return runs, questions
 }
 
 // These bound what a proof has of a shard beside its cuts.

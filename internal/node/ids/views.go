@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -22,6 +23,27 @@ type view struct {
 	statement []byte
 	leaves    func() []verify.ShardLeaf // by key
 	path      func(number uint32) (wire.StatedShard, bool)
+	// paths has each leaf's, once it has been wanted. In a crowd, each is wanted for dozens of publishers.
+	paths func() []atomic.Pointer[wire.StatedShard]
+}
+
+func newView(epoch uint64, statement []byte, leaves func() []verify.ShardLeaf, path func(uint32) (wire.StatedShard, bool)) *view {
+	return &view{epoch, statement, leaves, path, sync.OnceValue(func() []atomic.Pointer[wire.StatedShard] {
+		return make([]atomic.Pointer[wire.StatedShard], len(leaves()))
+	})}
+}
+
+// stated returns the i'th of the leaves with its path.
+func (v *view) stated(i int) (*wire.StatedShard, bool) {
+	kept := &v.paths()[i]
+	if s := kept.Load(); s != nil {
+		return s, true
+	}
+	s, ok := v.path(v.leaves()[i].Number)
+	if ok {
+		kept.Store(&s)
+	}
+	return &s, ok
 }
 
 // views are a node's newest. The loop replaces them whole.
@@ -37,14 +59,14 @@ func byKey(leaves []verify.ShardLeaf) []verify.ShardLeaf {
 
 func viewOfNotice(m *wire.Notice) *view {
 	listed := m.Shards
-	return &view{m.Epoch, m.Statement, sync.OnceValue(func() (leaves []verify.ShardLeaf) {
+	return newView(m.Epoch, m.Statement, sync.OnceValue(func() (leaves []verify.ShardLeaf) {
 		for i := range listed {
 			if !listed[i].Absorbed() {
 				leaves = append(leaves, listed[i].Leaf())
 			}
 		}
 		return byKey(leaves)
-	}), m.ShardPaths().Of}
+	}), m.ShardPaths().Of)
 }
 
 // viewOfStated takes a sealer's word for the shards. A client checks them.
@@ -58,10 +80,10 @@ func viewOfStated(m *wire.Stated) (*view, error) {
 		leaves[i], byNumber[shard.Number] = shard.ShardLeaf, shard
 	}
 	byKey(leaves)
-	return &view{s.Epoch, m.Statement, func() []verify.ShardLeaf { return leaves }, func(number uint32) (wire.StatedShard, bool) {
+	return newView(s.Epoch, m.Statement, func() []verify.ShardLeaf { return leaves }, func(number uint32) (wire.StatedShard, bool) {
 		shard, ok := byNumber[number]
 		return shard, ok
-	}}, nil
+	}), nil
 }
 
 // Sealed takes a sealer's notice, once the node has retired the cuts that it could.

@@ -36,7 +36,7 @@ func (r *rig) TookPart(*shards.Shard)          {}
 func (r *rig) decided(_ int, result wire.Result) { r.results = append(r.results, result) }
 
 func newRig(t *testing.T, primary wire.Peer) *rig {
-	checker, err := signing.NewChecker(signingtest.Authority())
+	checker, err := signing.NewChecker(signingtest.Authority(), 20<<20)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ func TestACheckedBatchKeepsNoProof(t *testing.T) {
 	arrivals := []Arrival{{From: &peers.Peer{ID: 2}, ProvenBatch: wire.ProvenBatch{
 		Raw: raw, Proofs: wire.Pack([]wire.WriteProof{{Group: &wire.Group{Signer: new(wire.Signer)}}}),
 	}}}
-	checker, err := signing.NewChecker(pkitest.NewAuthority(t).KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "a"}).Certificate)
+	checker, err := signing.NewChecker(pkitest.NewAuthority(t).KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "a"}).Certificate, 20<<20)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,6 +23,7 @@ type Shares struct {
 	Lent    int64 // more for batches, while the store has no use for it
 	Relay   int64 // only while shards are copied or mended
 	Hot     int64 // up to twice, and only while a shard is hot
+	Signers int64 // only for a crowd of publishers
 }
 
 // A node of smallNodeBytes lends nothing to batches.
@@ -33,7 +34,7 @@ func Share(memoryBytes int64) Shares {
 	percent := func(p int64) int64 { return memoryBytes * p / 100 }
 	return Shares{
 		Store: percent(55), Led: percent(55), Terms: percent(15), Reads: percent(10), Batches: percent(10),
-		Lent: max(0, memoryBytes-smallNodeBytes) * 15 / 100, Relay: percent(5), Hot: percent(15),
+		Lent: max(0, memoryBytes-smallNodeBytes) * 15 / 100, Relay: percent(5), Hot: percent(15), Signers: percent(8),
 	}
 }
 

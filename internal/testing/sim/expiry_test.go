@@ -16,7 +16,7 @@ func TestBackupsAllowMinutesForAnExpiredCredential(t *testing.T) {
 	for _, over := range []time.Duration{9 * time.Minute, 11 * time.Minute} {
 		t.Run(fmt.Sprint(over), func(t *testing.T) {
 			c := scenario(t, oneShard)
-			checker, err := signing.NewChecker(signingtest.Authority())
+			checker, err := signing.NewChecker(signingtest.Authority(), 20<<20)
 			c.must(err)
 			c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
 				r, ok := m.(*wire.Replicate)
@@ -41,7 +41,7 @@ func TestBackupsAllowMinutesForAnExpiredCredential(t *testing.T) {
 // root, which tells it the time. Notices without their roots hold it in that state.
 func TestABackupWaitsForTheTimeBeforeItJudgesExpiry(t *testing.T) {
 	c := scenario(t, oneShard)
-	checker, err := signing.NewChecker(signingtest.Authority())
+	checker, err := signing.NewChecker(signingtest.Authority(), 20<<20)
 	c.must(err)
 	for _, p := range c.sealers {
 		p.Skew = checker.Publisher(c.newWrite(keyName(1)).Proof.Group.Signer).Expires.Add(time.Hour).Sub(c.TrueTime())
