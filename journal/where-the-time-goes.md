@@ -115,6 +115,14 @@ The questions were whether sleeping shards and bounded generations hold on 100 m
 **No rate keeps the limit on reads.** The first of these runs had load machines of two cores. The second had four, but three of its eight lost 29 to 50% of their time. On the other five, 4 to 5%, 8 to 9% and 16 to 18% of the reads were late.
 A seal each second doubles these nodes' batches, and takes back what sleeping saved. No finished round had a wrong answer, and the first run's history had no violation.
 
+## A quarter of the size, and 10,000 nodes
+
+These questions were written before the machines started.
+
+1. Why do caches fail, and does their fix hold? That needs dozens of busy one-core nodes, so it gets 60, with 720 million records.
+2. On those, where does a late read wait, and how long does a power cut last?
+3. What breaks with 10,000 real processes, which one machine cannot hold?
+
 ## What stands in the way
 
 - **Reads' tail,** at every size. Half-idle machines have something waiting for their core half of the time, and a fifth of each core goes to tunnels and the kernel.
