@@ -83,35 +83,43 @@ func (c comparison) run(ctx context.Context, pages []watchedPage, take func([]Ch
 
 // refreshAll proves the changed pages, and then the values that did not come with them.
 func (c comparison) refreshAll(ctx context.Context, asked [][]watchedPage, take func([]Change) error) ([][]watchedPage, error) {
+	fresh := make([][]watchedPage, len(asked))
+	return fresh, c.withValues(ctx, take, func(ctx context.Context, workers *sync.WaitGroup, pass func([]Change) error) error {
+		batches := conveyor{ctx: ctx, workers: workers, take: pass}
+		for i := range asked {
+			err := batches.start(func(j *job) error {
+				b := newPageBatch(asked[i])
+				err := c.refresh(ctx, b, j)
+				fresh[i] = b.pages
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return batches.drain(0)
+	})
+}
+
+// withValues passes take the changes that find passes on, in order, once they have their values.
+func (c comparison) withValues(ctx context.Context, take func([]Change) error, find func(context.Context, *sync.WaitGroup, func([]Change) error) error) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	values := conveyor{ctx: ctx, workers: &workers, take: take}
-	batches := conveyor{ctx: ctx, workers: &workers, take: func(changes []Change) error {
+	err := find(ctx, &workers, func(changes []Change) error {
 		for some := range slices.Chunk(changes, partKeys) {
 			if err := values.start(func(j *job) error { return c.complete(ctx, slices.Clone(some), j) }); err != nil {
 				return err
 			}
 		}
 		return nil
-	}}
-	fresh := make([][]watchedPage, len(asked))
-	for i := range asked {
-		err := batches.start(func(j *job) error {
-			b := newPageBatch(asked[i])
-			err := c.refresh(ctx, b, j)
-			fresh[i] = b.pages
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
+	})
+	if err != nil {
+		return err
 	}
-	if err := batches.drain(0); err != nil {
-		return nil, err
-	}
-	return fresh, values.drain(0)
+	return values.drain(0)
 }
 
 // divide tells one shard's pages apart. If no node can say which changed, as after
@@ -139,15 +147,7 @@ func cannotCompare(err error) bool {
 }
 
 func newPageBatch(pages []watchedPage) *pageBatch {
-	b := &pageBatch{held: recordsOf(pages)}
-	for _, p := range pages {
-		if n := len(b.spans); n > 0 && bytes.Equal(b.spans[n-1].End, p.lo) {
-			b.spans[n-1].End = p.hi
-		} else {
-			b.spans = append(b.spans, verify.Span{Start: p.lo, End: p.hi})
-		}
-	}
-	return b
+	return &pageBatch{held: recordsOf(pages), spans: spansOf(pages)}
 }
 
 // advance takes in r, which starts the first span, and returns how it differs from what is held.

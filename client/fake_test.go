@@ -275,11 +275,13 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 	answer := &httpwire.Answer{Head: head}
 	route := n.route(slices.Concat(q.Key, q.Start))
 	switch {
-	case (path == httpwire.PathChanges || path == httpwire.PathDiff) && n.faults.noChanges:
+	case (path == httpwire.PathChanges || path == httpwire.PathDiff || path == httpwire.PathWatch) && n.faults.noChanges:
 		return nil, httpwire.Errorf(httpwire.OutsideWindow, "no")
 	case path == httpwire.PathRoot:
 	case n.faults.refuse != "":
 		return nil, httpwire.Errorf(n.faults.refuse, "no \x1b[31m")
+	case path == httpwire.PathWatch:
+		return h.survey(n.t, head, body), nil
 	case !slices.Contains(route.Members, n.id):
 		refusal := httpwire.Errorf(httpwire.NotHeld, "not here")
 		refusal.Nodes = []httpwire.Node{httpwire.NodeOf(n.shards.Peers[route.Primary-1])}
@@ -305,6 +307,20 @@ const fakeSegmentRecords = 3
 func (h *history) consistency(oldSize, newSize uint64) []tlog.Hash {
 	proof, _ := rootlog.ProveConsistency(oldSize, newSize, h.log)
 	return proof
+}
+
+// survey shows each span by a segment, as a node does that lacks the older epoch.
+func (h *history) survey(t testing.TB, head httpwire.Head, body []byte) *httpwire.Survey {
+	var asked httpwire.Watched
+	if err := codec.Decode(body, &asked); err != nil {
+		t.Error(err)
+	}
+	reply := &httpwire.Survey{Parts: httpwire.Parts{Head: head}, Newest: uint64(len(h.states) - 1)}
+	for i, span := range asked.Spans {
+		segment := h.states[head.Epoch].segment(proof.Question{Start: span.Start, End: span.End, KeysOnly: true})
+		reply.Parts.Parts = append(reply.Parts.Parts, verify.Part{Indexes: []int{i}, Proof: segment})
+	}
+	return reply
 }
 
 func (h *history) answers(t testing.TB, head httpwire.Head, body []byte) *httpwire.Answers {

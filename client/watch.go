@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -22,9 +21,11 @@ import (
 
 // WatchOptions say what a Watcher follows.
 type WatchOptions struct {
-	Prefix    []byte // empty for all keys
-	KeysOnly  bool   // changes come with their value's hash alone
-	RootsOnly bool   // no keys at all: it only checks that the root log grows
+	Prefix []byte // empty for all keys, unless Prefixes or Keys name some
+	// Prefixes and Keys name more to follow, in any order. Up to 256 names of a page each take one request an epoch.
+	Prefixes, Keys [][]byte
+	KeysOnly       bool // changes come with their value's hash alone
+	RootsOnly      bool // no keys at all: it only checks that the root log grows
 }
 
 // A Change is the new state of one key.
@@ -36,12 +37,15 @@ type Change struct {
 // An Update takes a Watcher from one epoch to a later one. It shares memory with
 // the Watcher, so the caller must not change it.
 type Update struct {
-	Since   uint64 // the epoch before, unless those between are gone
+	Since   uint64 // the epoch before, unless those between are gone or CatchUp has passed them
 	Signed  *verify.SignedRoot
 	Changes []Change // all keys that differ between the two, in order
 	// Versions has those that came meanwhile under the prefixes of Config.History, by key and then
 	// newest first. Unlike Changes, it shows a key that was changed and changed back.
 	Versions []KeyVersion
+	// NetOnly says that epochs were passed over, and that some watched keys had no kept history in them. Nothing
+	// shows what values those had meanwhile, nor a record that came and went. Otherwise no change is hidden.
+	NetOnly bool
 }
 
 // A Watcher is not safe for concurrent use. After an error it is where it was.
@@ -51,17 +55,18 @@ type Watcher struct {
 	state         *WatchState
 	linked        bool   // the state's root is known to be in the client's log
 	latest        uint64 // the latest epoch when it last asked
+	rumoured      uint64 // the latest epoch by the word of the node that proved the last step
 	gap           gap
 	checksHistory bool
 }
 
-// Watch proves the keys and value hashes under a prefix, at the latest epoch or the
+// Watch proves the keys and value hashes that options name, at the latest epoch or the
 // one that when names, and returns a Watcher that follows them from there. It holds
 // them in memory. Range gives the records themselves at the same epoch.
 func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOption) (*Watcher, error) {
-	state := &WatchState{Prefix: bytes.Clone(options.Prefix), RootsOnly: options.RootsOnly}
-	q := verify.Prefix(state.Prefix)
-	if err := q.Validate(); err != nil {
+	state := &WatchState{Prefix: options.commonPrefix(), RootsOnly: options.RootsOnly}
+	spans, err := options.spans(c.kept)
+	if err != nil {
 		return nil, err
 	}
 	r, err := c.beginRead(ctx, when)
@@ -76,12 +81,8 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOp
 		return nil, err
 	}
 	if state.Signed = at.Signed; !options.RootsOnly {
-		q.KeysOnly = true
-		for segment, err := range c.Range(ctx, q, AtEpoch(at.Epoch), WithVersions()) {
-			if err != nil {
-				return nil, err
-			}
-			state.pages = appendPages(state.pages, &segment.Range)
+		if state.pages, err = c.firstPages(ctx, spans, at.Epoch); err != nil {
+			return nil, err
 		}
 	}
 	routing.Raise(&c.log.shown, at.Epoch)
@@ -102,7 +103,7 @@ func (c *Client) ResumeWatch(state *WatchState, keysOnly bool) *Watcher {
 func (w *Watcher) State() *WatchState { return w.state }
 
 // Behind reports whether w knows of a later epoch than its own. If not, Next may have to wait for one.
-func (w *Watcher) Behind() bool { return w.latest > w.state.Signed.Epoch }
+func (w *Watcher) Behind() bool { return max(w.latest, w.rumoured) > w.state.Signed.Epoch }
 
 // Next moves to the next epoch. It passes over only those that the sealers' statement calls gone,
 // and fails while no node proves one that should still be kept.
@@ -112,8 +113,24 @@ func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo
 // NextUpTo is Next that never goes past the epoch last. If that is no longer
 // provable either, it returns ErrOutsideWindow.
 func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
+	return w.whole(ctx, last, w.step)
+}
+
+// CatchUp moves straight to the latest epoch, at a cost that does not depend on how far that is. It proves the net
+// change, and under a kept prefix every version between: see Update.NetOnly. It waits for a later epoch as Next does.
+func (w *Watcher) CatchUp(ctx context.Context) (*Update, error) {
+	return w.whole(ctx, math.MaxUint64, w.leap)
+}
+
+// CatchUpInParts is to CatchUp as NextInParts is to Next. It stops at the epoch last, if that is before the latest.
+func (w *Watcher) CatchUpInParts(ctx context.Context, last uint64, take func(epoch uint64, part []Change) error) (*Update, error) {
+	return w.leap(ctx, last, w.withoutVersions(take))
+}
+
+// whole makes a move, and gathers its parts.
+func (w *Watcher) whole(ctx context.Context, last uint64, move func(context.Context, uint64, func(uint64, []Change) error) (*Update, error)) (*Update, error) {
 	changes := map[uint64][]Change{}
-	update, err := w.step(ctx, last, func(epoch uint64, part []Change) error {
+	update, err := move(ctx, last, func(epoch uint64, part []Change) error {
 		changes[epoch] = append(changes[epoch], part...)
 		return nil
 	})
@@ -134,39 +151,75 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 // them to take, in order and a few MiB at a time. Only the parts with the epoch of the Update count: the others,
 // and all of them after an error, are the start of a step that could not be proven to its end.
 func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch uint64, part []Change) error) (*Update, error) {
+	return w.step(ctx, last, w.withoutVersions(take))
+}
+
+// withoutVersions keeps the versions from take, unless the watcher checks them.
+func (w *Watcher) withoutVersions(take func(uint64, []Change) error) func(uint64, []Change) error {
 	if w.checksHistory || len(w.client.kept) == 0 {
-		return w.step(ctx, last, take)
+		return take
 	}
-	return w.step(ctx, last, func(epoch uint64, part []Change) error {
+	return func(epoch uint64, part []Change) error {
 		return take(epoch, slices.DeleteFunc(part, func(c Change) bool { return w.isOfVersion(&c, w.state.Signed.Epoch, epoch) }))
-	})
+	}
+}
+
+// leap is CatchUpInParts with all the versions.
+func (w *Watcher) leap(ctx context.Context, last uint64, take func(uint64, []Change) error) (*Update, error) {
+	next := w.state.Signed.Epoch + 1
+	if next > last {
+		return nil, errPast(next, last)
+	}
+	var found *survey
+	var err error
+	if last == math.MaxUint64 {
+		found, err = w.survey(ctx, MinEpoch(next), true)
+	}
+	if err == nil && found == nil {
+		// An old root would do for a step, but it is not what catching up promises.
+		found, err = w.latestUpTo(ctx, last)
+	}
+	if err != nil {
+		return nil, err
+	}
+	state, err := w.stateUnder(ctx, found, take)
+	if err != nil {
+		return nil, err
+	}
+	w.gap = gap{}
+	return w.moveTo(state), nil
+}
+
+// latestUpTo returns a survey that has at least the root of the latest epoch, or of last if that is earlier.
+func (w *Watcher) latestUpTo(ctx context.Context, last uint64) (*survey, error) {
+	signed, err := w.client.Root(ctx, MinEpoch(w.state.Signed.Epoch+1))
+	if err != nil {
+		return nil, err
+	} else if last == math.MaxUint64 {
+		return &survey{signed: signed}, nil
+	}
+	return w.surveyAt(ctx, min(signed.Epoch, last))
+}
+
+func errPast(next, last uint64) error {
+	return fmt.Errorf("the watcher is already at epoch %d, and may not go past %d", next-1, last)
 }
 
 // step is NextInParts with all the versions.
 func (w *Watcher) step(ctx context.Context, last uint64, take func(uint64, []Change) error) (*Update, error) {
 	next := w.state.Signed.Epoch + 1
 	if next > last {
-		return nil, fmt.Errorf("the watcher is already at epoch %d, and may not go past %d", next-1, last)
+		return nil, errPast(next, last)
 	}
 	if len(w.gap.ahead) > 0 {
 		return w.takeAhead(take)
-	}
-	// The latest root may have to wait for its witnesses, so one that is behind does not ask at each step.
-	if w.latest < next {
-		if err := w.learnLatest(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if !w.linked {
-		if err := w.client.checkInLog(ctx, w.state.Signed); err != nil {
-			return nil, fmt.Errorf("the saved root of epoch %d: %w", next-1, err)
-		}
-		w.linked = true
 	}
 	for {
 		epoch := w.aim(last)
 		state, err := w.stateAt(ctx, epoch, take)
 		switch {
+		case err != nil && w.latest < epoch: // Nothing shows that it has come.
+			return nil, err
 		case err != nil:
 			if err := w.passOver(ctx, epoch, last, err); err != nil {
 				return nil, err
@@ -188,13 +241,26 @@ func (w *Watcher) step(ctx context.Context, last uint64, take func(uint64, []Cha
 func (w *Watcher) learnLatest(ctx context.Context) error {
 	next := w.state.Signed.Epoch + 1
 	latest, err := w.client.Root(ctx, MinEpoch(next))
-	if newest := w.client.log.have().N; newest >= next && (errors.Is(err, ErrStale) || errors.Is(err, ErrFutureEpoch)) {
-		latest, err = w.client.Root(ctx, AtEpoch(newest))
+	if errors.Is(err, ErrStale) || errors.Is(err, ErrFutureEpoch) {
+		if newest, failure := w.client.Root(ctx, AtEpoch(max(next, w.client.log.have().N))); failure == nil {
+			latest, err = newest, nil
+		}
 	}
 	if err == nil {
 		w.latest = latest.Epoch
 	}
 	return err
+}
+
+// link shows that a saved state's root is in the client's log, which has a later root by now.
+func (w *Watcher) link(ctx context.Context) error {
+	if !w.linked {
+		if err := w.client.checkInLog(ctx, w.state.Signed); err != nil {
+			return fmt.Errorf("the saved root of epoch %d: %w", w.state.Signed.Epoch, err)
+		}
+	}
+	w.linked = true
+	return nil
 }
 
 // checkInLog returns nil only if s is signed, and in the log that the client follows.
@@ -215,11 +281,36 @@ func (c *Client) checkInLog(ctx context.Context, s *verify.SignedRoot) error {
 
 // stateAt proves the watched keys at an epoch, and passes take how they differ from the watcher's.
 func (w *Watcher) stateAt(ctx context.Context, epoch uint64, take func(uint64, []Change) error) (*WatchState, error) {
-	signed, err := w.client.Root(ctx, AtEpoch(epoch))
+	found, err := w.surveyAt(ctx, epoch)
 	if err != nil {
 		return nil, err
 	}
-	state := *w.state
+	return w.stateUnder(ctx, found, take)
+}
+
+// surveyAt returns a survey that has at least the root of an epoch.
+func (w *Watcher) surveyAt(ctx context.Context, epoch uint64) (found *survey, err error) {
+	if found, err = w.survey(ctx, AtEpoch(epoch), epoch > w.state.Signed.Epoch+1); found != nil || err != nil {
+		return found, err
+	}
+	// The latest root may have to wait for its witnesses, so one that is behind does not ask at each step.
+	if w.latest < epoch {
+		if err := w.learnLatest(ctx); err != nil {
+			return nil, err
+		}
+	}
+	signed, err := w.client.Root(ctx, AtEpoch(epoch))
+	return &survey{signed: signed}, err
+}
+
+// stateUnder is stateAt for the epoch of a survey. If that has no pages, the shards are asked which have changed.
+func (w *Watcher) stateUnder(ctx context.Context, found *survey, take func(uint64, []Change) error) (*WatchState, error) {
+	if err := w.link(ctx); err != nil {
+		return nil, err
+	}
+	state, signed := *w.state, found.signed
+	w.latest, w.rumoured = max(w.latest, signed.Epoch), found.newest
+	routing.Raise(&w.client.log.shown, signed.Epoch)
 	audit := audit{older: w.state, epoch: signed.Epoch}
 	if w.checksHistory {
 		audit.prefixes = w.client.kept
@@ -227,12 +318,17 @@ func (w *Watcher) stateAt(ctx context.Context, epoch uint64, take func(uint64, [
 	if signed.Root != state.Signed.Root && !state.RootsOnly {
 		var err error
 		c := comparison{w.client, state.Signed.Header, signed.Header, w.keysOnly}
-		state.pages, err = c.run(ctx, state.pages, func(part []Change) error {
+		pass := func(part []Change) error {
 			if err := audit.add(part); err != nil {
 				return err
 			}
 			return take(signed.Epoch, part)
-		})
+		}
+		if found.pages == nil {
+			state.pages, err = c.run(ctx, state.pages, pass)
+		} else {
+			state.pages, err = found.pages, c.surveyed(ctx, found, pass)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
 		}
@@ -246,6 +342,7 @@ func (w *Watcher) stateAt(ctx context.Context, epoch uint64, take func(uint64, [
 
 func (w *Watcher) moveTo(state *WatchState) *Update {
 	update := &Update{Since: w.state.Signed.Epoch, Signed: state.Signed}
+	update.NetOnly = state.Signed.Epoch > update.Since+1 && !w.KeepsHistoryFrom(update.Since)
 	w.state = state
 	return update
 }

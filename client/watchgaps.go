@@ -51,8 +51,20 @@ func (w *Watcher) aim(last uint64) uint64 {
 
 // firstKept returns the first epoch from the given one on that s does not call gone for the watched keys.
 func (w *Watcher) firstKept(s annexed, from uint64) uint64 {
-	keys := verify.Prefix(w.state.Prefix)
-	return s.NextKept(s.lists, keys.Start, keys.End, from)
+	spans := spansOf(w.state.pages)
+	if w.state.RootsOnly {
+		spans = []verify.Span{{}}
+	}
+	for {
+		next := from
+		for _, span := range spans {
+			next = s.NextKept(s.lists, span.Start, span.End, next)
+		}
+		if next == from {
+			return from
+		}
+		from = next
+	}
 }
 
 // passOver is given the failure to prove an epoch. It returns nil if the watcher now aims at a later one, and else the step's error.

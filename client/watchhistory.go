@@ -28,13 +28,30 @@ type KeyVersion struct {
 // CheckHistory has every later Next require that each change under a kept prefix brings exactly one version, and that no
 // other appears, changes or goes. It first requires that each key which w holds is as its newest version says.
 func (w *Watcher) CheckHistory() error {
-	q := verify.Prefix(w.state.Prefix)
-	meets := func(p kept.Prefix) bool { return p.Meets(q.Start, q.End) }
-	if _, among := kept.KeyOf(q.Start); among || w.state.RootsOnly || !slices.ContainsFunc(w.client.kept, meets) {
+	hasHistory := func(span verify.Span) bool {
+		_, among := kept.KeyOf(span.Start)
+		return !among && slices.ContainsFunc(w.client.kept, func(p kept.Prefix) bool { return p.Meets(span.Start, span.End) })
+	}
+	if !slices.ContainsFunc(spansOf(w.state.pages), hasHistory) {
 		return fmt.Errorf(`%w: the config's "history" lists no prefix of the watched keys`, ErrNoHistory)
 	}
 	w.checksHistory = true
 	return checkHeld(w.client.kept, w.state)
+}
+
+// KeepsHistoryFrom reports whether every watched key has had its history kept since an epoch, so that
+// its versions show all its changes from then on, whatever epochs w passes over.
+func (w *Watcher) KeepsHistoryFrom(epoch uint64) bool {
+	for _, span := range spansOf(w.state.pages) {
+		for at := span.Start; page.Below(at, span.End); {
+			p := keptAt(w.client.kept, at, epoch)
+			if p == nil {
+				return false
+			}
+			at = page.PrefixEnd([]byte(p.Prefix)) // Text has no byte 0xff, so that is a bound.
+		}
+	}
+	return true
 }
 
 // A keyState is the hash of a key's value, or zero if it has none.

@@ -17,11 +17,11 @@ const watchMagic = "shardroot watch 1\n"
 
 // A WatchState is all that a Watcher knows at one epoch. It must not be changed.
 type WatchState struct {
-	Prefix    []byte
+	Prefix    []byte // that all the watched keys have
 	RootsOnly bool
 	Signed    *verify.SignedRoot
 
-	pages []watchedPage // they tile the prefix, under Signed
+	pages []watchedPage // they tile the watched keys, under Signed
 }
 
 // A watchedPage is a part of one slot's page that lies under the prefix.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -20,14 +21,9 @@ func (v *Verifier) CheckDiff(root Root, spans []Span, held []Record, keysOnly bo
 	if err := proof.ValidateSpans(spans); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(held, func(r Record) bool { return len(r.Key) > page.MaxKeyBytes }) {
-		return nil, invalid("a held record's key is too long")
-	}
-	runs, err := proof.ParseDiff(p, v.key.params.Shape, len(held), func(i int) page.Record {
-		return page.Record{Key: held[i].Key, ValueHash: held[i].ValueHash}
-	})
+	runs, err := v.parseDiff(held, p)
 	if err != nil {
-		return nil, invalid("%w", err)
+		return nil, err
 	}
 	var ranges []Range
 	for i := range runs {
@@ -46,4 +42,64 @@ func (v *Verifier) CheckDiff(root Root, spans []Span, held []Record, keysOnly bo
 		return nil, err
 	}
 	return ranges, nil
+}
+
+func (v *Verifier) parseDiff(held []Record, p []byte) ([]proof.Run, error) {
+	if slices.ContainsFunc(held, func(r Record) bool { return len(r.Key) > page.MaxKeyBytes }) {
+		return nil, invalid("a held record's key is too long")
+	}
+	runs, err := proof.ParseDiff(p, v.key.params.Shape, len(held), func(i int) page.Record {
+		return page.Record{Key: held[i].Key, ValueHash: held[i].ValueHash}
+	})
+	if err != nil {
+		return nil, invalid("%w", err)
+	}
+	return runs, nil
+}
+
+// A SpanProof is a span, the keys and value hashes that it had at an earlier epoch, and either a diff against those or
+// a segment without values.
+type SpanProof struct {
+	Span
+	Held  []Record
+	Proof []byte
+}
+
+// CheckSpans returns the start of each span under root, as [Verifier.CheckDiff] would, with one pairing
+// check for them all. The spans need no order. The records of a segment come without their values.
+func (v *Verifier) CheckSpans(root Root, proofs []SpanProof, keysOnly bool) ([]Range, error) {
+	ranges := make([]Range, len(proofs))
+	var waiting []proof.Run
+	for i, p := range proofs {
+		q := Question{Start: p.Start, End: p.End, KeysOnly: keysOnly || !proof.IsDiff(p.Proof)}
+		runs, err := v.parseSpan(&p)
+		if err = cmp.Or(q.Validate(), err); err != nil {
+			return nil, err
+		}
+		ranges[i].Next = p.Start
+		for j := range runs {
+			if err := ranges[i].extend(q, &runs[j]); err != nil {
+				return nil, err
+			}
+		}
+		// A forger cannot make much pile up unchecked.
+		if waiting = append(waiting, runs...); i == len(proofs)-1 || len(waiting) >= proof.MaxSegmentPages {
+			if err := v.checkRuns(root, waiting); err != nil {
+				return nil, err
+			}
+			waiting = nil
+		}
+	}
+	return ranges, nil
+}
+
+func (v *Verifier) parseSpan(p *SpanProof) ([]proof.Run, error) {
+	if proof.IsDiff(p.Proof) {
+		return v.parseDiff(p.Held, p.Proof)
+	}
+	runs, err := proof.ParseRange(p.Proof, v.key.params.Shape)
+	if err != nil {
+		return nil, invalid("%w", err)
+	}
+	return runs, nil
 }

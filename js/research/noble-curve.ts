@@ -7,6 +7,7 @@ import { bn254 } from "@noble/curves/bn254.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hash, toBigInt } from "../src/bytes.js";
 import { must, VerificationError } from "../src/errors.js";
+import type { Steps } from "../src/steps.js";
 
 const { Fp, Fp12, Fr } = bn254.fields;
 const [P, R] = [Fp.ORDER, Fr.ORDER];
@@ -89,7 +90,13 @@ export function sum(terms: readonly (readonly [bigint, G1])[]): G1 {
   return mulAddUnsafe(Point, points, terms.map(([weight]) => (weight < 0n ? -weight : weight) % R));
 }
 
-export function pairingsCancel(pairs: readonly (readonly [G1, Lines])[]): boolean {
+export function* sumInSteps(terms: Parameters<typeof sum>[0]): Steps<G1> {
+  yield;
+  return sum(terms);
+}
+
+export function* pairingsCancel(pairs: readonly (readonly [G1, Lines])[]): Steps<boolean> {
+  yield;
   const loops = pairs.filter(([point]) => !point.is0()).map(([point, lines]): [Lines, bigint, bigint] => {
     const { x, y } = point.toAffine();
     return [lines, x, y];

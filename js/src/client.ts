@@ -17,8 +17,12 @@ import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
+import { inSlices } from "./steps.js";
+import { Surveyor, type When } from "./survey.js";
+import { Together } from "./together.js";
 import { Verifier } from "./verifier.js";
 import { Watcher, type WatchSource } from "./watch.js";
+import { commonPrefix, prefixEnd, spansOfNames } from "./watched.js";
 import { decodeWatchState } from "./watchstate.js";
 
 const DEFAULT_MAX_ROOT_AGE_MS = 5 * 60_000;
@@ -87,8 +91,11 @@ export interface ResumeOptions {
 
 /** What to watch, and from which epoch. */
 export interface WatchOptions extends ReadOptions, ResumeOptions {
-  /** Left out for all keys. */
+  /** With none of these three, all keys are watched. */
   prefix?: BytesOrText;
+  /** More to follow, in any order. Up to 256 names of a page each take one request an epoch. */
+  prefixes?: readonly BytesOrText[];
+  keys?: readonly BytesOrText[];
 }
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
@@ -97,6 +104,7 @@ const CLIENT_OPTIONS: Kinds<ClientOptions> = {
 };
 const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "signal?" };
 const RESUME_OPTIONS: Kinds<ResumeOptions> = { keysOnly: "boolean?", checkHistory: "boolean?", signal: "signal?" };
+const WATCH_OPTIONS: Kinds<WatchOptions> = { ...READ_OPTIONS, ...RESUME_OPTIONS, prefix: "bytes?", prefixes: "array?", keys: "array?" };
 const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes?", start: "bytes?", end: "bytes?", limit: "number", keysOnly: "boolean?", descending: "boolean?" };
 
 /** What backs an answer. */
@@ -107,15 +115,8 @@ export interface Proven {
   receipt(): Uint8Array;
 }
 
-/** The epochs that one call accepts, fixed when it starts. */
-type When = { epoch: number; min_epoch?: undefined } | { epoch?: undefined; min_epoch: number };
-
-/** Returns the least string above every key that starts with prefix, or no bound. */
-function prefixEnd(prefix: Uint8Array): Uint8Array {
-  let length = prefix.length;
-  while (prefix[length - 1] === 0xff) length--;
-  return prefix.slice(0, length).map((byte, i) => (i === length - 1 ? byte + 1 : byte));
-}
+/** Calls share their requests only if they accept the same epochs. */
+const nameOf = (when: When) => `${when.epoch} ${when.min_epoch}`;
 
 /** A refusal of the root must not hide the answer's own, which may name other nodes. */
 function unlessRefused(error: unknown): undefined {
@@ -178,6 +179,8 @@ export class Client {
   readonly nodes: Nodes;
   /** @internal */
   readonly log: Follower;
+  private readonly surveyor: Surveyor;
+  private readonly roots = new Together<undefined, TrustedRoot>();
 
   private constructor(
     nodes: Nodes,
@@ -186,6 +189,7 @@ export class Client {
   ) {
     this.nodes = nodes;
     this.log = log;
+    this.surveyor = new Surveyor(nodes, log, this.checkEpoch.bind(this));
   }
 
   /** Takes options, or a parsed reader.json with any options beside its members. It sends no request. */
@@ -214,7 +218,8 @@ export class Client {
 
   /** Fetches and checks a signed root. */
   async root(options: ReadOptions = {}): Promise<Header> {
-    return headerOf(await this.trustedRoot(parseOptions(options, READ_OPTIONS)));
+    options = parseOptions(options, READ_OPTIONS);
+    return headerOf(await this.fetchRoot(this.when(options), options.signal));
   }
 
   /** Proves a key's record, or its absence. */
@@ -224,7 +229,7 @@ export class Client {
     const when = this.when(options);
     return this.nodes.ask(options.signal, async (node) => {
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
-      return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, { question: bytes, proofs: [proof] }) };
+      return { ...(await inSlices(this.verifier.keySteps(root.header.root, bytes, proof), node.signal)), ...proven(root, { question: bytes, proofs: [proof] }) };
     });
   }
 
@@ -279,13 +284,16 @@ export class Client {
   }
 
   /**
-   * Proves the keys and value hashes under a prefix, and returns a Watcher that follows them from
+   * Proves the keys and value hashes that the options name, and returns a Watcher that follows them from
    * that epoch. It holds them in memory. `range` gives the records themselves at the same epoch.
    */
   async watch(options: WatchOptions = {}): Promise<Watcher> {
-    const { checkHistory, ...rest } = parseOptions(options, { ...READ_OPTIONS, ...RESUME_OPTIONS, prefix: "bytes?" });
-    const [{ start, end, keysOnly }, root] = [questionOf(rest), await this.trustedRoot(rest)];
-    return Watcher.start(this.watchSource(), { lo: start, hi: end }, { keysOnly, checkHistory }, root, rest.signal);
+    const { checkHistory, keysOnly, prefix, prefixes, keys, ...when } = parseOptions(options, WATCH_OPTIONS);
+    const starts = [...(prefixes ?? []), ...(prefix !== undefined || !(prefixes ?? keys) ? [prefix ?? EMPTY] : [])].map((one) => questionOf({ prefix: toBytes(one) }).start);
+    const exact = Array.from(keys ?? [], keyOf);
+    if (starts.length + exact.length === 0) throw new RangeError("give at least one key or prefix");
+    const [spans, root] = [spansOfNames(starts, exact, this.verifier.kept), await this.trustedRoot(when)];
+    return Watcher.start(this.watchSource(), commonPrefix([...starts, ...exact]), spans, { keysOnly, checkHistory }, root, when.signal);
   }
 
   /**
@@ -297,7 +305,7 @@ export class Client {
     const { prefix, signedRoot, pages } = decodeWatchState(state);
     this.verifier.sealedRoot(signedRoot); // Otherwise the nodes would be blamed for it.
     const root = await this.nodes.ask(signal, (node) => this.log.link(node, signedRoot));
-    return new Watcher(this.watchSource(), { lo: prefix, hi: prefixEnd(prefix) }, how, root, pages);
+    return new Watcher(this.watchSource(), prefix, how, root, pages);
   }
 
   private watchSource(): WatchSource {
@@ -308,6 +316,7 @@ export class Client {
       held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
       root: (when) => this.trustedRoot(when),
       scan: ({ lo, hi }, what, epoch, signal, most) => this.scan({ start: lo, end: hi, ...what }, { epoch, signal }, most),
+      survey: (spans, when, keysOnly) => this.surveyor.survey(spans, this.when(when), keysOnly, when.signal),
       getMany: async (keys, header, signal) => (await new ManyRead(this.nodes, this.verifier.scheme, header, keys, signal).run()).answers,
     };
   }
@@ -333,7 +342,7 @@ export class Client {
           keys_only: rest.keysOnly ? 1 : undefined,
         };
         const { root, proof } = await this.fetchProof(node, "range", query, when);
-        scan.add(decodeG1(root.header.root), proof);
+        await inSlices(scan.add(decodeG1(root.header.root), proof), node.signal);
         segments.push(proof);
         return root;
       }).catch((error: unknown) => {
@@ -347,9 +356,14 @@ export class Client {
     return { scan, root, segments, most };
   }
 
+  /** Calls that are made together share the request. */
   private trustedRoot(options: ReadOptions): Promise<TrustedRoot> {
     const when = this.when(options);
-    return this.nodes.ask(options.signal, async (node) => {
+    return this.roots.join(nameOf(when), undefined, options.signal, async (calls, signal) => Array<TrustedRoot>(calls.length).fill(await this.fetchRoot(when, signal)));
+  }
+
+  private fetchRoot(when: When, signal?: AbortSignal): Promise<TrustedRoot> {
+    return this.nodes.ask(signal, async (node) => {
       if (when.epoch !== undefined) return this.log.rootAt(node, when.epoch);
       const root = await this.log.fetch(node, when);
       this.checkEpoch(root.header, when);

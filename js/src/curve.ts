@@ -5,6 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import * as mcl from "mcl-wasm";
 import { hash, isBytes, toBigInt, toHex } from "./bytes.js";
 import { must } from "./errors.js";
+import { atOnce, type Steps } from "./steps.js";
 
 export type G1 = mcl.G1;
 export type G2 = mcl.G2;
@@ -152,8 +153,11 @@ export function negate(point: G1): G1 {
 /** The library keeps the terms of one sum on its fixed stack. */
 const MAX_TERMS = 256;
 
+/** Adds up a few terms. */
+export const sum = (terms: readonly Term[]): G1 => atOnce(sumInSteps(terms));
+
 /** Adds up terms. */
-export function sum(terms: readonly Term[]): G1 {
+export function* sumInSteps(terms: readonly Term[]): Steps<G1> {
   let total = new mcl.G1();
   const weighted: Term[] = [];
   for (const term of terms) {
@@ -168,6 +172,7 @@ export function sum(terms: readonly Term[]): G1 {
       return scalar;
     });
     total = mcl.add(total, mcl.mulVec(some.map(([weight, point]) => (weight < 0n ? mcl.neg(point) : point)), scalars));
+    yield;
   }
   return total;
 }
@@ -185,7 +190,7 @@ export function prepare(point: G2, owner: object): Lines {
 }
 
 /** Reports whether the product of the pairings is 1. */
-export function pairingsCancel(pairs: readonly (readonly [G1, Lines])[]): boolean {
+export function* pairingsCancel(pairs: readonly (readonly [G1, Lines])[]): Steps<boolean> {
   let product = new mcl.GT();
   product.setInt(1);
   // Two loops at a time share their squarings.
@@ -194,6 +199,7 @@ export function pairingsCancel(pairs: readonly (readonly [G1, Lines])[]): boolea
     const second = left.pop();
     const loop = second ? mcl.precomputedMillerLoop2(...first, ...second) : mcl.precomputedMillerLoop(...first);
     product = mcl.mul(product, loop);
+    yield;
   }
   return mcl.finalExp(product).isOne();
 }

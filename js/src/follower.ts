@@ -3,7 +3,7 @@
 import type { Checkpoint, Header } from "./answers.js";
 import { equal } from "./bytes.js";
 import { ForkError, must, RefusedError, StaleRootError } from "./errors.js";
-import type { Connection, Query, Reply } from "./http.js";
+import type { Connection, Query, Reply, ReplyHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import type { Growth, Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
@@ -94,8 +94,18 @@ export class Follower {
     return this.head && this.head.checkpoint.size - 1;
   }
 
-  private async take(node: Connection, reply: Reply, have: number | undefined): Promise<TrustedRoot> {
-    const [signedRoot, consistency] = [reply.base64("signed_root"), reply.hexList("consistency")];
+  /** It is rootAt for a binary reply that has its signed root. */
+  async rootOf(node: Connection, head: ReplyHead, have: number | undefined): Promise<TrustedRoot> {
+    const root = this.byEpoch.get(head.epoch) ?? (await this.takeSigned(node, head.signedRoot, head.consistency, have));
+    must(root.header.epoch === head.epoch, `the reply of epoch ${head.epoch} has the root of ${root.header.epoch}`);
+    return root;
+  }
+
+  private take(node: Connection, reply: Reply, have: number | undefined): Promise<TrustedRoot> {
+    return this.takeSigned(node, reply.base64("signed_root"), reply.hexList("consistency"), have);
+  }
+
+  private async takeSigned(node: Connection, signedRoot: Uint8Array, consistency: Uint8Array[], have: number | undefined): Promise<TrustedRoot> {
     if (!this.relays) return this.adopt(node, { signedRoot, have, consistency });
     // The node's proof may lead to another size than the cosigned one.
     return this.adopt(node, { signedRoot: await this.relays.cosign(node, this.verifier.sealedRoot(signedRoot), this.growthFrom(node)), have, consistency: [] });

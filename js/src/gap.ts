@@ -32,7 +32,7 @@ export class Gap {
 
   constructor(
     private readonly source: GapSource,
-    private readonly keys: Span,
+    private readonly keys: readonly Span[],
   ) {}
 
   /** Returns the epoch to prove, given the one after the watcher's. It may be one that the client has yet to see. */
@@ -76,7 +76,11 @@ export class Gap {
       const statement = this.source.newestVerifier().checkStatement(reply.base64("statement"));
       const annex = statement.checkAnnex(reply.base64("annex"));
       if (statement.epoch < minEpoch) throw new StaleRootError(`the statement of epoch ${statement.epoch} is older than ${minEpoch}`);
-      return { epoch: statement.epoch, beat: statement.beat, firstKept: (from: number) => annex.nextKept(this.keys, from) };
+      const firstKept = (from: number): number => {
+        const next = this.keys.reduce((epoch, span) => annex.nextKept(span, epoch), from);
+        return next === from ? from : firstKept(next);
+      };
+      return { epoch: statement.epoch, beat: statement.beat, firstKept };
     });
   }
 }

@@ -14,7 +14,7 @@ import type { Throttle } from "./throttle.js";
 import type { Traffic } from "./traffic.js";
 
 /** The paths under /v1, each with room for its largest proof and signed root, and for its records again as escaped JSON text. */
-const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, annex: 16 << 20, statement: 4 << 20, outcomes: 19 << 20, map: 64 << 20, status: 64 << 20 };
+const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, watch: 64 << 20, range: 64 << 20, annex: 16 << 20, statement: 4 << 20, outcomes: 19 << 20, map: 64 << 20, status: 64 << 20 };
 const MAX_REFUSAL_BYTES = 64 << 10;
 /** A parsed value takes many times its bytes. A segment of a range has about 5,000, and a map one for every 9 bytes or more. */
 const [MAX_VALUES, MAX_MAP_VALUES] = [1 << 14, 1 << 23];
@@ -22,7 +22,7 @@ const [MAX_VALUES, MAX_MAP_VALUES] = [1 << 14, 1 << 23];
 const MAX_HASHES = 128;
 const MAX_MESSAGE_CHARS = 300;
 /** The paths whose callers go on in smaller pieces, or by other questions, if a reply is too slow. */
-const DIVISIBLE = ["changes", "diff", "keys", "range"];
+const DIVISIBLE = ["changes", "diff", "keys", "range", "watch"];
 /** A node that sends nothing for so long beyond two round trips counts as silent. A reply from those paths takes it longer to make. */
 const [SILENCE_MS, LARGE_SILENCE_MS] = [500, 2000];
 const PING_TIMEOUT_MS = 2000;
@@ -86,16 +86,24 @@ export class Reply {
   }
 }
 
-/** Returns a reader of what follows the head of a binary reply. The caller has the root that it named. */
-export function afterHead(body: Uint8Array): Reader {
+/** The start of a binary reply. Nothing in it is checked. */
+export interface ReplyHead {
+  epoch: number;
+  signedRoot: Uint8Array;
+  consistency: Uint8Array[];
+}
+
+/** Returns the head of a binary reply, and a reader of the rest. */
+export function readHead(body: Uint8Array): ReplyHead & { rest: Reader } {
   const r = new Reader(body, Infinity);
   must(r.u8() === VERSION, "the reply is not of version 1");
-  r.varint("the epoch");
+  const epoch = r.varint("the epoch");
   r.varint("the map's version");
-  r.bytes("the signed root");
-  r.list("hashes", () => r.fixed(HASH_BYTES), MAX_HASHES);
-  return r;
+  return { epoch, signedRoot: r.bytes("the signed root"), consistency: r.list("hashes", () => r.fixed(HASH_BYTES), MAX_HASHES), rest: r };
 }
+
+/** Returns a reader of what follows the head of a binary reply. The caller has the root that it named. */
+export const afterHead = (body: Uint8Array) => readHead(body).rest;
 
 function decoded<T>(what: string, decode: () => T): T {
   try {
@@ -275,7 +283,8 @@ export class Connection {
     // not to answer, so a front's first attempt is left alone; the next ones get past a lie that it kept.
     const cache = front && front.attempt === undefined ? "default" : "no-store";
     // An inquiry names an epoch that has come.
-    const held = path === "cosigned" || (path !== "outcomes" && Number(query.min_epoch ?? 0) > Number(query.have ?? 0));
+    const awaited = path === "watch" ? (query.epoch ?? query.min_epoch) : query.min_epoch;
+    const held = path === "cosigned" || (path !== "outcomes" && Number(awaited ?? 0) > Number(query.have ?? 0));
     const roundTripMs = call.distances.hasMet(url) ? call.distances.of(url) : 0;
     const plan = {
       origin: target.origin, signal: call.signal, urgent: call.sent, held, indivisible: !DIVISIBLE.includes(path),

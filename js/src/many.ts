@@ -8,6 +8,7 @@ import { must } from "./errors.js";
 import { parseList } from "./options.js";
 import { MAX_PROOF_BYTES, readCell, readG1 } from "./proof.js";
 import type { Claim, Scheme } from "./scheme.js";
+import { mapInSteps, type Steps } from "./steps.js";
 
 const MANY = 0x16;
 const MAX_KEYS = 1024;
@@ -20,14 +21,14 @@ function once<T>(map: Map<string, T>, name: string, read: () => T): T {
 }
 
 /** Makes every check of a proof about keys but those of its openings. */
-function readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Array): { claim: Claim; answer: KeyAnswer }[] {
+function* readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Array): Steps<{ claim: Claim; answer: KeyAnswer }[]> {
   must(keys.length >= 1 && keys.length <= MAX_KEYS, "a proof is about 1 to 1,024 keys");
   const r = new Reader(proof, MAX_PROOF_BYTES);
   must(r.u8() === MANY, "this is not a proof about many keys of version 1");
   // What depends only on a position's first digits comes with the first key under them.
   const points = new Map<string, G1>();
   const deeds = new Map<string, Span>();
-  const shown = keys.map((key) => {
+  const shown = yield* mapInSteps(keys, (key) => {
     const position = scheme.readPosition(r);
     const digits = scheme.digits(position);
     const a: G1[] = [];
@@ -45,7 +46,7 @@ function readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Array
 }
 
 /** Checks parts, each about some of keys, with one pairing check. It returns their answers by index. */
-export function checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[], parts: readonly Part[]): Map<number, KeyAnswer> {
+export function* checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[], parts: readonly Part[]): Steps<Map<number, KeyAnswer>> {
   const answers = new Map<number, KeyAnswer>();
   const claims: Claim[] = [];
   for (const part of parseList("the parts", parts)) {
@@ -55,13 +56,13 @@ export function checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[]
       must(key !== undefined, "a proof is about a key that was not asked for");
       return key;
     });
-    for (const [j, { claim, answer }] of readMany(scheme, asked, part.proof).entries()) {
+    for (const [j, { claim, answer }] of (yield* readMany(scheme, asked, part.proof)).entries()) {
       answers.set(indexes[j] as number, answer);
       must(claims.push(claim) === answers.size, "a key has two proofs");
     }
   }
   must(claims.length > 0, "there is no proof");
-  scheme.checkClaims(root, claims);
+  yield* scheme.checkClaims(root, claims);
   return answers;
 }
 

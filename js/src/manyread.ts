@@ -10,6 +10,7 @@ import { checkParts, readParts } from "./many.js";
 import type { Nodes } from "./nodes.js";
 import { choked, inPieces } from "./parallel.js";
 import type { Scheme } from "./scheme.js";
+import { inSlices } from "./steps.js";
 
 /** Keys in one request. Larger sums are a little cheaper for each key, but checking one freezes a page. */
 const REQUEST_KEYS = 256;
@@ -62,7 +63,7 @@ export class ManyRead {
     const r = afterHead(await node.post("keys", concat([Uint8Array.of(1), list(keys.map(withLength))]), query));
     const parts = readParts(r, keys.length);
     r.end();
-    const answers = checkParts(this.scheme, decodeG1(this.header.root), keys, parts);
+    const answers = await inSlices(checkParts(this.scheme, decodeG1(this.header.root), keys, parts), node.signal);
     const original = (i: number) => indexes[i] as number;
     for (const [i, answer] of answers) this.answers[original(i)] = answer;
     for (const part of parts) this.parts.push({ indexes: part.indexes.map(original), proof: part.proof });

@@ -12,6 +12,7 @@ import { parseOptions } from "./options.js";
 import { type Cell, fence, pageDigest, readPath } from "./page.js";
 import { MAX_PROOF_BYTES } from "./proof.js";
 import type { Claim, Scheme } from "./scheme.js";
+import { mapInSteps, type Steps } from "./steps.js";
 
 const SEGMENT = 0x13;
 const DIFF = 0x17;
@@ -108,7 +109,7 @@ function readCells(r: Reader, deedLo: Uint8Array, maxCells: number, readRecords:
   return cells;
 }
 
-function readSegment(scheme: Scheme, segment: Uint8Array, format: number, readRecords: RecordsReader): Run[] {
+function* readSegment(scheme: Scheme, segment: Uint8Array, format: number, readRecords: RecordsReader): Steps<Run[]> {
   const r = new Reader(segment, MAX_PROOF_BYTES);
   must(r.u8() === format, "this is not the kind of range proof that was asked for, in version 1");
   let previous: Run | undefined;
@@ -126,7 +127,7 @@ function readSegment(scheme: Scheme, segment: Uint8Array, format: number, readRe
     const digest = pageDigest(scheme.id, position, cells, readPath(r, cells.length));
     return (previous = { ...position, opening, deed, cells, digest });
   };
-  const runs = r.list("runs", readRun, MAX_RUNS);
+  const runs = yield* mapInSteps(Array<undefined>(r.varint("the number of runs", MAX_RUNS)), readRun);
   must(runs.length >= 1, "a segment has no runs");
   r.end();
   return runs;
@@ -221,8 +222,10 @@ export class RangeScan {
   }
 
   /** Checks the next segment against root, and adds its records. */
-  add(root: G1, segment: Uint8Array): void {
-    const runs = readSegment(this.scheme, segment, SEGMENT, readRecord);
+  *add(root: G1, segment: Uint8Array): Steps<void> {
+    const runs = yield* readSegment(this.scheme, segment, SEGMENT, readRecord);
+    // The scan changes only in the last step, so nobody sees what is not proven yet.
+    yield* this.scheme.checkClaims(root, yield* mapInSteps(runs, claimOf));
     const before = [this.next, this.count, this.pages.length] as const;
     try {
       for (const run of this.question.descending ? runs.reverse() : runs) {
@@ -230,7 +233,6 @@ export class RangeScan {
         if (this.overshot) break;
       }
       this.skipVersions();
-      this.scheme.checkClaims(root, runs.map(claimOf));
     } catch (error) {
       [this.next, this.count, this.pages.length] = before;
       throw error;
@@ -269,10 +271,10 @@ export class RangeScan {
  * Checks a diff of spans against root. It returns a scan for each span that it reaches; only the
  * last may be incomplete. What the caller has `proven` under root already needs no opening.
  */
-export function checkDiff(
+export function* checkDiff(
   scheme: Scheme, root: G1, spans: readonly Span[], held: readonly Held[], keysOnly: boolean, diff: Uint8Array, proven?: (statement: Statement) => boolean,
-): RangeScan[] {
-  const runs = readSegment(scheme, diff, DIFF, stepReader(held));
+): Steps<RangeScan[]> {
+  const runs = yield* readSegment(scheme, diff, DIFF, stepReader(held));
   const scans: RangeScan[] = [];
   for (const run of runs) {
     if (!scans.at(-1)?.rest) {
@@ -281,8 +283,31 @@ export function checkDiff(
       scans.push(new RangeScan(scheme, { start: span.lo, end: span.hi, limit: 0, keysOnly }));
     }
     scans.at(-1)?.pass(run);
+    yield;
   }
   const unproven = runs.filter((run) => !proven?.(run));
-  if (unproven.length > 0) scheme.checkClaims(root, unproven.map(claimOf));
+  if (unproven.length > 0) yield* scheme.checkClaims(root, yield* mapInSteps(unproven, claimOf));
+  return scans;
+}
+
+/**
+ * Checks the start of each span against root, with one pairing check for many. A span's proof is a diff
+ * against the records that it had, or a segment without values. The spans need no order.
+ */
+export function* checkSpans(scheme: Scheme, root: G1, spans: readonly (Span & { records: readonly Held[]; proof: Uint8Array })[], keysOnly: boolean): Steps<RangeScan[]> {
+  const scans: RangeScan[] = [];
+  let waiting: Run[] = [];
+  for (const { lo, hi, records, proof } of spans) {
+    const isDiff = proof[0] === DIFF;
+    const scan = new RangeScan(scheme, { start: lo, end: hi, limit: 0, keysOnly: keysOnly || !isDiff });
+    for (const run of yield* readSegment(scheme, proof, isDiff ? DIFF : SEGMENT, isDiff ? stepReader(records) : readRecord)) {
+      scan.pass(run);
+      waiting.push(run);
+    }
+    // A forger cannot make much pile up unchecked.
+    if (scans.push(scan) < spans.length && waiting.length < MAX_RUNS) continue;
+    yield* scheme.checkClaims(root, yield* mapInSteps(waiting, claimOf));
+    waiting = [];
+  }
   return scans;
 }

@@ -3,10 +3,11 @@
 import { concat, fromHex, type Span, toBytes, toHex, uint } from "./bytes.js";
 import {
   decodeG2, type G1, G2_BYTES, G2_GENERATOR_HEX, hashToG1, hashToScalar,
-  type Lines, negate, pairingsCancel, prepare, randomWeight, sum, type Term,
+  type Lines, negate, pairingsCancel, prepare, randomWeight, sum, sumInSteps, type Term,
 } from "./curve.js";
 import { type Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
+import { mapInSteps, type Steps } from "./steps.js";
 
 const ID_BYTES = 32;
 const MAX_LEVELS = 4;
@@ -133,7 +134,7 @@ export class Scheme {
    * weights drawn now, after the proofs have arrived (condition 5). A point or base that
    * several claims share is then multiplied once, by the sum of their weights.
    */
-  checkClaims(root: G1, claims: readonly Claim[]): void {
+  *checkClaims(root: G1, claims: readonly Claim[]): Steps<void> {
     const { slots } = this;
     const [opened, deeds, bs] = [new Weights<number>(), new Weights<number>(), new Weights<G1>()];
     const levels = [...this.top, ...this.lower].map((radix) => repeat(radix, () => new Weights<G1>()));
@@ -145,34 +146,41 @@ export class Scheme {
       deeds.add(claim.shard, -weight * this.deed(claim.deed));
       bs.add(claim.opening.b, weight);
       for (const [i, digit] of this.digits(claim).entries()) nth(nth(levels, i), digit).add(nth(claim.opening.a, i), weight);
+      yield;
     }
-    const rest = sum([
+    const rest = yield* sumInSteps([
       [total, root],
-      ...opened.terms((at) => this.slotBase({ shard: Math.floor(at / slots), slot: at % slots })),
-      ...deeds.terms((shard) => this.deedBase(shard)),
+      ...(yield* opened.terms((at) => this.slotBase({ shard: Math.floor(at / slots), slot: at % slots }))),
+      ...(yield* deeds.terms((shard) => this.deedBase(shard))),
     ]);
     // Each A_i is needed under its weight, and under that times its digit. Adding up
     // the points of each digit first gives both for the price of one.
-    const byDigit = levels.map((level) => level.flatMap((points, digit): Term[] => (points.size ? [[BigInt(digit), sum(points.terms(itself))]] : [])));
-    const a = byDigit.map((terms) => sum(terms.map(([, point]) => [1n, point])));
-    must(this.holds(rest, byDigit.flat(), { a, b: sum(bs.terms(itself)) }), "the opening does not match the root");
+    const [byDigit, a]: [Term[], G1[]] = [[], []];
+    for (const level of levels) {
+      const sums: Term[] = [];
+      for (const [digit, points] of level.entries()) if (points.size > 0) sums.push([BigInt(digit), yield* sumInSteps(yield* points.terms(itself))]);
+      byDigit.push(...sums);
+      a.push(sum(sums.map(([, point]) => [1n, point])));
+    }
+    const b = yield* sumInSteps(yield* bs.terms(itself));
+    must(yield* this.holds(rest, byDigit, { a, b }), "the opening does not match the root");
   }
 
   /** Checks that two top openings of a shard open the roots' difference to nothing but moves. */
-  checkMoves(shard: number, older: { root: G1 } & Opening, newer: { root: G1 } & Opening, moves: readonly Move[]): void {
+  *checkMoves(shard: number, older: { root: G1 } & Opening, newer: { root: G1 } & Opening, moves: readonly Move[]): Steps<void> {
     must(Number.isInteger(shard) && shard >= 0 && shard < product(this.top), "the shard is out of range");
     const minus = (x: G1, y: G1) => sum([[1n, x], [-1n, y]]);
     const opening = { a: newer.a.map((a, i) => minus(a, nth(older.a, i))), b: minus(newer.b, older.b) };
     const byDigit = digitsOf(shard, this.top).map((digit, i): Term => [BigInt(digit), nth(opening.a, i)]);
-    const moved = sum(moves.map(({ slot, by }) => [by, this.slotBase({ shard, slot }, true)]));
-    must(this.holds(minus(minus(newer.root, older.root), moved), byDigit, opening), `the proofs do not show the shard unchanged outside ${moves.length} pages`);
+    const moved = yield* sumInSteps(yield* mapInSteps(moves, ({ slot, by }): Term => [by, this.slotBase({ shard, slot }, true)]));
+    must(yield* this.holds(minus(minus(newer.root, older.root), moved), byDigit, opening), `the proofs do not show the shard unchanged outside ${moves.length} pages`);
   }
 
   /** Reports whether opening opens rest to nothing. byDigit is each A_i with its digit. */
-  private holds(rest: G1, byDigit: readonly Term[], { a, b }: Opening): boolean {
-    const left = negate(sum([[this.lcm, rest], ...byDigit]));
+  private *holds(rest: G1, byDigit: readonly Term[], { a, b }: Opening): Steps<boolean> {
+    const left = negate(yield* sumInSteps([[this.lcm, rest], ...byDigit]));
     const levels = a.map((point, i) => [point, nth(this.aLines, i)] as const);
-    return pairingsCancel([[left, this.bLines], [b, this.oneLines], ...levels]);
+    return yield* pairingsCancel([[left, this.bLines], [b, this.oneLines], ...levels]);
   }
 }
 
@@ -184,7 +192,7 @@ class Weights<T> extends Map<T, bigint> {
     this.set(name, (this.get(name) ?? 0n) + weight);
   }
 
-  terms(pointOf: (name: T) => G1): Term[] {
-    return Array.from(this, ([name, weight]) => [weight, pointOf(name)]);
+  terms(pointOf: (name: T) => G1): Steps<Term[]> {
+    return mapInSteps(this, ([name, weight]): Term => [weight, pointOf(name)]);
   }
 }

@@ -14,6 +14,7 @@ import { readSignedRoot, Witnesses, type WitnessPolicy } from "./rootlog.js";
 import { type Move, Scheme } from "./scheme.js";
 import { Lineage, readSealers, readSuccessions } from "./sealers.js";
 import { SealedStatement } from "./statement.js";
+import { atOnce, inSlices, type Steps } from "./steps.js";
 
 const MAX_REGISTRY_KEY_BYTES = 2 << 20;
 
@@ -109,28 +110,37 @@ export class Verifier {
 
   /** Checks a record or absence proof for key under root. */
   checkKey(root: Uint8Array, key: BytesOrText, proof: Uint8Array): KeyAnswer {
+    return atOnce(this.keySteps(root, key, proof));
+  }
+
+  /** @internal */
+  *keySteps(root: Uint8Array, key: BytesOrText, proof: Uint8Array): Steps<KeyAnswer> {
     const { claim, answer } = readKeyProof(this.scheme, toBytes(key), proof);
-    this.scheme.checkClaims(decodeG1(root), [claim]);
+    yield* this.scheme.checkClaims(decodeG1(root), [claim]);
     return answer;
   }
 
   /** Checks parts that together are about each of keys once, and returns the answers in the order of keys. */
   checkMany(root: Uint8Array, keys: readonly BytesOrText[], parts: readonly Part[]): KeyAnswer[] {
+    return atOnce(this.manySteps(root, keys, parts));
+  }
+
+  private *manySteps(root: Uint8Array, keys: readonly BytesOrText[], parts: readonly Part[]): Steps<KeyAnswer[]> {
     const asked = parseList("the keys", keys).map(toBytes);
-    const answers = checkParts(this.scheme, decodeG1(root), asked, parts);
+    const answers = yield* checkParts(this.scheme, decodeG1(root), asked, parts);
     must(answers.size === asked.length, `${asked.length - answers.size} of the keys have no proof`);
     return asked.map((_, i) => answers.get(i) as KeyAnswer);
   }
 
   /** Checks a whole range proof: one that ends complete or at the question's limit. */
   checkRange(root: Uint8Array, question: AskedRange, segments: readonly Uint8Array[]): RangeAnswer {
-    return this.wholeScan(root, question, segments).answer;
+    return atOnce(this.wholeScan(root, question, segments)).answer;
   }
 
-  private wholeScan(root: Uint8Array, question: AskedRange, segments: readonly Uint8Array[]): RangeScan {
+  private *wholeScan(root: Uint8Array, question: AskedRange, segments: readonly Uint8Array[]): Steps<RangeScan> {
     const scan = new RangeScan(this.scheme, question);
     const point = decodeG1(root);
-    for (const segment of parseList("the segments", segments)) scan.add(point, segment);
+    for (const segment of parseList("the segments", segments)) yield* scan.add(point, segment);
     must(scan.rest === undefined, "the range proof stops early");
     return scan;
   }
@@ -138,30 +148,30 @@ export class Verifier {
   /** Checks one segment of a range proof, which may stop early. */
   checkSegment(root: Uint8Array, question: AskedRange, segment: Uint8Array): RangeAnswer {
     const scan = new RangeScan(this.scheme, question);
-    scan.add(decodeG1(root), segment);
+    atOnce(scan.add(decodeG1(root), segment));
     return scan.answer;
   }
 
   /** Checks that a shard has the same range and records under two roots. */
   checkUnchanged(shard: number, older: ShardProof, newer: ShardProof): void {
-    this.checkMoves(shard, older, newer, []);
+    atOnce(this.checkMoves(shard, older, newer, []));
   }
 
   /** Checks a proof of changes, and returns the slots of the only pages of a shard that differ between two roots. */
   checkChanges(shard: number, olderRoot: Uint8Array, newerRoot: Uint8Array, proof: Uint8Array): number[] {
-    return this.provenMoves(shard, olderRoot, newerRoot, proof).map((move) => move.slot);
+    return atOnce(this.provenMoves(shard, olderRoot, newerRoot, proof)).map((move) => move.slot);
   }
 
   /** @internal It is checkChanges, with how far each slot moved. */
-  provenMoves(shard: number, olderRoot: Uint8Array, newerRoot: Uint8Array, proof: Uint8Array): Move[] {
+  *provenMoves(shard: number, olderRoot: Uint8Array, newerRoot: Uint8Array, proof: Uint8Array): Steps<Move[]> {
     const { older, newer, moves } = readChanges(this.scheme, proof);
-    this.checkMoves(shard, { root: olderRoot, proof: older }, { root: newerRoot, proof: newer }, moves);
+    yield* this.checkMoves(shard, { root: olderRoot, proof: older }, { root: newerRoot, proof: newer }, moves);
     return moves;
   }
 
-  private checkMoves(shard: number, older: ShardProof, newer: ShardProof, moves: readonly Move[]): void {
+  private checkMoves(shard: number, older: ShardProof, newer: ShardProof, moves: readonly Move[]): Steps<void> {
     const read = ({ root, proof }: ShardProof) => ({ root: decodeG1(root), ...readShardProof(this.scheme, proof) });
-    this.scheme.checkMoves(shard, read(older), read(newer), moves);
+    return this.scheme.checkMoves(shard, read(older), read(newer), moves);
   }
 
   /** Checks a diff of spans for a caller who holds their earlier records, and returns an answer for each span that it reaches. */
@@ -176,7 +186,7 @@ export class Verifier {
       must(record.key.length <= MAX_KEY_BYTES, "a held record's key is too long");
       return record;
     });
-    return checkDiff(this.scheme, decodeG1(root), bounds, records, keysOnly, diff).map((scan) => scan.answer);
+    return atOnce(checkDiff(this.scheme, decodeG1(root), bounds, records, keysOnly, diff)).map((scan) => scan.answer);
   }
 
   /** Checks a signed root. It stays valid for ever, so compare its epoch or time with what you asked for. */
@@ -201,6 +211,17 @@ export class Verifier {
    * A listing of a kept prefix also needs that root's epoch, unless the receipt has a signature of the same root.
    */
   checkReceipt(receipt: Uint8Array, root?: Uint8Array, epoch?: number): ReceiptAnswer {
+    return atOnce(this.receiptSteps(receipt, root, epoch));
+  }
+
+  /** It is checkReceipt that lets the page go on meanwhile. Use it for a receipt of many keys or records. */
+  checkReceiptAsync(receipt: Uint8Array, root?: Uint8Array, epoch?: number): Promise<ReceiptAnswer> {
+    // The caller may change its arrays while the check pauses.
+    const [ownReceipt, ownRoot] = [receipt, root].map((bytes) => (isBytes(bytes) ? new Uint8Array(bytes) : bytes));
+    return inSlices(this.receiptSteps(ownReceipt as Uint8Array, ownRoot, epoch));
+  }
+
+  private *receiptSteps(receipt: Uint8Array, root?: Uint8Array, epoch?: number): Steps<ReceiptAnswer> {
     if (epoch !== undefined && root === undefined) throw new RangeError("an epoch needs its root");
     const { signedRoot, ...saved } = decodeReceipt(receipt);
     let header: Header | undefined;
@@ -209,16 +230,16 @@ export class Verifier {
       header = this.checkSignedRoot(signedRoot).header;
       root = header.root;
     }
-    if ("keys" in saved) return { kind: "keys", answers: this.checkMany(root, saved.keys, saved.parts), root, header };
+    if ("keys" in saved) return { kind: "keys", answers: yield* this.manySteps(root, saved.keys, saved.parts), root, header };
     const { question, proofs } = saved;
     if (!(question instanceof Uint8Array)) {
       epoch = epoch === undefined ? (header?.epoch ?? this.signedEpochOf(root, signedRoot)) : checkEpoch(epoch);
-      const answer = this.checkListing(root, epoch, question, proofs);
+      const answer = yield* this.checkListing(root, epoch, question, proofs);
       const history = epoch !== undefined && historyOf(this.kept, answer, epoch);
       return { kind: "range", ...answer, ...(history && { history }), root, header };
     }
     must(proofs.length === 1 && proofs[0] !== undefined, "a receipt for a key holds exactly one proof");
-    return { kind: "key", ...this.checkKey(root, question, proofs[0]), root, header };
+    return { kind: "key", ...(yield* this.keySteps(root, question, proofs[0])), root, header };
   }
 
   /** Returns the epoch of root, if signedRoot is a good signature of it. */
@@ -236,11 +257,11 @@ export class Verifier {
    * The bounds, the epoch and the verifier's own prefixes decide what is left out. Anybody can edit a
    * receipt's `hideVersions`, so that only tells how the segments were cut, and what counted toward the limit.
    */
-  private checkListing(root: Uint8Array, epoch: number | undefined, saved: RangeQuestion, segments: readonly Uint8Array[]): RangeAnswer {
+  private *checkListing(root: Uint8Array, epoch: number | undefined, saved: RangeQuestion, segments: readonly Uint8Array[]): Steps<RangeAnswer> {
     const hidden = hiddenBy(this.kept, saved, epoch).map(({ prefix }) => prefix.slice());
     const known = (prefix: Uint8Array) => hidden.some((own) => equal(own, prefix));
     must(saved.hideVersions?.every(known) ?? true, "the receipt leaves out versions that it asks for, or under a prefix that is not known to have been kept");
-    const scan = this.wholeScan(root, saved, segments);
+    const scan = yield* this.wholeScan(root, saved, segments);
     scan.dropVersions(hidden);
     must(epoch !== undefined || !scan.hid, "the receipt has no signature of this root, so give the root's epoch too: that decides whether its records with a zero byte are versions");
     return scan.answer;

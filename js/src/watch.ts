@@ -4,6 +4,8 @@
 // hashes, page by page. Each epoch it has every shard prove which pages differ, proves those
 // afresh, and compares.
 //
+// A watcher of names, which have a page or two in each shard, skips the first part: see survey.ts.
+//
 // The proof of which pages differ also shows by how much each digest moved. So a page that had
 // a proven digest has one again, and its opening, the dearest part of its proof, is not checked.
 
@@ -12,7 +14,7 @@ import { type Change, checkChanges, checkHeld, type KeyVersion, takeVersions } f
 import { compare, concat, copy, EMPTY, equal, hash, type Span, within } from "./bytes.js";
 import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
-import { must, NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
+import { must, NoAnswerError, StaleRootError } from "./errors.js";
 import type { TrustedRoot } from "./follower.js";
 import { Gap, type GapSource } from "./gap.js";
 import { meets } from "./history.js";
@@ -21,10 +23,13 @@ import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
 import { choked, inPieces } from "./parallel.js";
 import { checkDiff, type Held, type ProvenPage, type RangeScan, recordOf, type Shown, type Statement } from "./range.js";
+import { inSlices, mapInSteps } from "./steps.js";
+import { CANNOT_COMPARE, codesOf, type HeldSpan, REQUEST_SPANS, type Survey } from "./survey.js";
 import type { Verifier } from "./verifier.js";
+import { keptSince, spansOf } from "./watched.js";
 import { encodeWatchState } from "./watchstate.js";
 
-/** Changed pages in one request. Checking more at once would freeze a page. */
+/** Changed pages in one request. */
 const REQUEST_PAGES = 128;
 /** The steps that are proven ahead take at most so much. Each counts its changes, and its list of pages. */
 const [MOST_AHEAD_BYTES, HELD_PAGE_BYTES] = [16 << 20, 8];
@@ -34,18 +39,28 @@ const [STEP_RECORDS, TRIAL_RECORDS] = [1000, 32];
 const KEY_COST_RECORDS = 3;
 /** A range is not worth more bytes of values than this for each that changed. */
 const MOST_BYTES_PER_CHANGE = 1024;
-/** These refusals say that a node may prove the newer epoch by itself, but not from the older. */
-const CANNOT_COMPARE = ["outside_window", "not_held", "not_found", "unavailable"];
+/**
+ * A watcher is surveyed if it has at most FEW_PAGES, or NAME_PAGES for each of its shards, or as many for each of its
+ * spans within one request. With more, it is cheaper to ask each shard which of them changed.
+ */
+const [FEW_PAGES, NAME_PAGES] = [32, 4];
+/** A page that has grown too much for so many requests is left to the slower way, which reads large ranges better. */
+const SURVEY_ROUNDS = 3;
 
 /** Takes a watcher from one epoch to a later one. */
 export interface Update {
-  /** The epoch before, unless those between are gone. */
+  /** The epoch before, unless those between are gone or `catchUp` has passed them. */
   since: number;
   header: Header;
   /** All the keys that differ between the two, in order. */
   changes: Change[];
   /** Those that came meanwhile under kept prefixes, by key and then newest first. They show a key that was changed and changed back. */
   versions: KeyVersion[];
+  /**
+   * Epochs were passed over, and some watched keys had no kept history in them. Nothing shows what values
+   * those had meanwhile, nor a record that came and went. If it is false, no change is hidden.
+   */
+  netOnly: boolean;
 }
 
 /** @internal What a watcher needs of its client. */
@@ -54,6 +69,7 @@ export interface WatchSource extends GapSource {
   root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<TrustedRoot>;
   /** `most` is how many records the link carries in one request, as far as is known before and after. */
   scan(span: Span, what: { limit: number; keysOnly: boolean }, epoch: number, signal?: AbortSignal, most?: number): Promise<{ scan: RangeScan; most: number }>;
+  survey(spans: readonly HeldSpan[], when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }, keysOnly: boolean): Promise<Survey | undefined>;
   getMany(keys: Uint8Array[], header: Header, signal?: AbortSignal): Promise<KeyAnswer[]>;
 }
 
@@ -65,6 +81,12 @@ interface Step {
   root: TrustedRoot;
   pages: HeldPage[];
   update: Update;
+}
+
+/** What each of a watcher's pages has become under a root. */
+interface Surveyed {
+  root: TrustedRoot;
+  pages: ProvenPage[][];
 }
 
 interface Manner {
@@ -113,15 +135,15 @@ function hashOf(records: readonly Held[], key: Uint8Array): Uint8Array {
   return EMPTY;
 }
 
-/** Joins pages that touch. */
-function spansOf(pages: readonly Span[]): Span[] {
-  const spans: Span[] = [];
-  for (const { lo, hi } of pages) {
-    const last = spans.at(-1);
-    if (last && equal(last.hi, lo)) last.hi = hi;
-    else spans.push({ lo, hi });
+/** Joins the neighbouring parts of one page, as merges leave them. */
+function joinPages(pages: readonly HeldPage[]): HeldPage[] {
+  const joined: HeldPage[] = [];
+  for (const page of pages) {
+    const last = joined.at(-1);
+    if (last?.shard === page.shard && last.slot === page.slot && equal(last.hi, page.lo)) joined[joined.length - 1] = { ...last, hi: page.hi, records: [...last.records, ...page.records] };
+    else joined.push(page);
   }
-  return spans;
+  return joined;
 }
 
 function differences(held: readonly Held[], records: readonly RangeRecord[]): Change[] {
@@ -144,10 +166,6 @@ function suitsRange(held: readonly Held[], { pages }: RangeScan): boolean {
   const bytes = records.reduce((total, { value }) => total + (value?.length ?? 0), 0);
   return records.length < changed * KEY_COST_RECORDS && bytes <= changed * MOST_BYTES_PER_CHANGE;
 }
-
-/** Returns the codes with which nodes refused a call. A failure that is no refusal has none. */
-const codesOf = (error: unknown) =>
-  error instanceof NoAnswerError ? error.failures.map((f) => (f.error instanceof RefusedError ? f.error.code : undefined)) : [];
 
 /** The questions of one move that compare two epochs. There is a slower way around each. */
 class Shortcuts {
@@ -173,7 +191,7 @@ class Shortcuts {
   }
 }
 
-/** Proves each epoch's changes under a prefix. After an error it is where it was. */
+/** Proves each epoch's changes to some keys. After an error it is where it was. */
 export class Watcher {
   private moving = false;
   private readonly gap: Gap;
@@ -182,31 +200,40 @@ export class Watcher {
   /** Whether the next move may reread values by range. That saves time and may waste bytes, so moves that fail take the two ways in turn. */
   private byRange = true;
 
+  private readonly spans: Span[];
   private readonly keysOnly: boolean;
   private readonly checksHistory: boolean;
 
   /** @internal */
   constructor(
     private readonly source: WatchSource,
-    private readonly span: Span,
+    /** All the watched keys have it. */
+    private readonly prefix: Uint8Array,
     { keysOnly = false, checkHistory = false }: Manner,
     private root: TrustedRoot,
     private pages: HeldPage[],
   ) {
-    this.gap = new Gap(source, span);
+    this.spans = spansOf(pages);
+    this.gap = new Gap(source, this.spans);
     this.keysOnly = keysOnly;
     this.checksHistory = checkHistory;
     if (!checkHistory) return;
     const { kept } = source.verifier;
-    if (span.lo.includes(0) || !kept.some(({ prefix }) => meets(prefix, span.lo, span.hi))) {
+    if (!this.spans.some(({ lo, hi }) => !lo.includes(0) && kept.some((k) => meets(k.prefix, lo, hi)))) {
       throw new RangeError("the client's option history lists no prefix of the watched keys");
     }
     checkHeld(kept, recordsOf(pages), root.header.epoch);
   }
 
   /** @internal */
-  static async start(source: WatchSource, span: Span, manner: Manner, root: TrustedRoot, signal?: AbortSignal): Promise<Watcher> {
-    return new Watcher(source, span, manner, root, (await source.scan(span, { limit: 0, keysOnly: true }, root.header.epoch, signal)).scan.pages.map(hold));
+  static async start(source: WatchSource, prefix: Uint8Array, spans: readonly Span[], manner: Manner, root: TrustedRoot, signal?: AbortSignal): Promise<Watcher> {
+    const { epoch } = root.header;
+    const survey = await source.survey(spans.map((span) => ({ ...span, records: [] })), { epoch, signal }, true);
+    const pages = await inPieces([[...spans.keys()]], 1, async ([i = 0]) => {
+      const scan = survey?.scans[i];
+      return (scan && !scan.rest ? scan : (await source.scan(spans[i] as Span, { limit: 0, keysOnly: true }, epoch, signal)).scan).pages;
+    });
+    return new Watcher(source, prefix, manner, root, await inSlices(mapInSteps(pages.flat(), hold)));
   }
 
   private get at(): Header {
@@ -215,7 +242,7 @@ export class Watcher {
 
   /** Returns all that the watcher knows, for `Client.resumeWatch`. It takes each key and about 34 bytes. Store it in one step with the updates so far. */
   save(): Uint8Array {
-    return encodeWatchState({ prefix: this.span.lo, signedRoot: this.root.signedRoot, pages: this.pages });
+    return encodeWatchState({ prefix: this.prefix, signedRoot: this.root.signedRoot, pages: this.pages });
   }
 
   /** The epoch that the watcher has reached. */
@@ -228,23 +255,41 @@ export class Watcher {
    * one that should still be kept, or none is sealed within a few seconds, it rejects with a NoAnswerError, and may be called again.
    */
   async next(options: { signal?: AbortSignal } = {}): Promise<Update> {
-    const { signal } = parseOptions(options, { signal: "signal?" });
-    if (this.moving) throw new Error("next was called before the last call had ended");
-    const proven = this.ahead.shift();
-    if (proven) return this.take(proven);
-    this.moving = true;
-    try {
+    return this.move(options, async (signal) => {
+      const proven = this.ahead.shift();
+      if (proven) return proven;
       const next = this.at.epoch + 1;
-      // Each newer root waits for witnesses, so a watcher that is behind goes through those that it has.
-      if (this.source.held() < next) await this.latest(next, signal);
       for (;;) {
-        const epoch = Math.min(this.gap.aim(next), this.source.held());
+        const epoch = Math.min(this.gap.aim(next), Math.max(next, this.source.held()));
         const step = await this.prove(epoch, signal).catch((error: unknown) => this.passOver(epoch, error, signal));
         const ahead: Step[] = [];
         if (!step || !(await this.gap.closes(next, epoch, (newest) => this.scout(step, ahead, newest, signal), signal))) continue;
         this.ahead = ahead;
-        return this.take(step);
+        return step;
       }
+    });
+  }
+
+  /**
+   * Moves straight to the latest epoch, at a cost that does not depend on how far that is. It proves the net
+   * change, and under a kept prefix every version between: see `netOnly`. It waits for a later epoch as `next` does.
+   */
+  async catchUp(options: { signal?: AbortSignal } = {}): Promise<Update> {
+    return this.move(options, async (signal) => {
+      const when = { minEpoch: this.at.epoch + 1, signal };
+      const survey = await this.survey(when);
+      const step = await this.stepTo(survey?.root ?? (await this.source.root(when)), survey, signal);
+      this.ahead = [];
+      return step;
+    });
+  }
+
+  private async move(options: { signal?: AbortSignal }, prove: (signal?: AbortSignal) => Promise<Step>): Promise<Update> {
+    const { signal } = parseOptions(options, { signal: "signal?" });
+    if (this.moving) throw new Error("next or catchUp was called before the last call had ended");
+    this.moving = true;
+    try {
+      return this.take(await prove(signal));
     } finally {
       this.moving = false;
     }
@@ -260,7 +305,7 @@ export class Watcher {
     const sizeOf = ({ pages, update }: Step) => [...update.changes, ...update.versions].reduce((sum, c) => sum + c.key.length + ("value" in c ? (c.value?.length ?? 0) : 0), pages.length * HELD_PAGE_BYTES);
     const { root, pages } = ahead.at(-1) ?? first;
     let room = ahead.reduce((left, step) => left - sizeOf(step), MOST_AHEAD_BYTES);
-    const scout = new Watcher(this.source, this.span, { keysOnly: this.keysOnly, checkHistory: this.checksHistory }, root, pages);
+    const scout = new Watcher(this.source, this.prefix, { keysOnly: this.keysOnly, checkHistory: this.checksHistory }, root, pages);
     while (room > 0 && scout.at.epoch < last) {
       const step = await scout.prove(scout.at.epoch + 1, signal).catch(() => undefined);
       if (!step) return;
@@ -273,7 +318,7 @@ export class Watcher {
   /** Throws the failure to prove an epoch, unless the watcher may aim at a later one. */
   private async passOver(epoch: number, error: unknown, signal?: AbortSignal): Promise<undefined> {
     const [{ gap, source }, next, codes] = [this, this.at.epoch + 1, codesOf(error)];
-    if (!CANNOT_COMPARE.some((code) => codes.includes(code)) || !(await gap.passes(next, epoch, codes.includes("outside_window"), signal))) throw error;
+    if (epoch > source.held() || !CANNOT_COMPARE.some((code) => codes.includes(code)) || !(await gap.passes(next, epoch, codes.includes("outside_window"), signal))) throw error;
     // A watcher that is too slow even for the latest epoch would otherwise never end the call.
     const outrun = epoch > next && epoch === source.held();
     if (gap.aim(next) > source.held()) await this.latest(next, signal);
@@ -292,25 +337,60 @@ export class Watcher {
 
   /** Proves the watched keys at an epoch. It leaves the watcher where it is. */
   private async prove(epoch: number, signal?: AbortSignal): Promise<Step> {
-    const root = await this.source.root({ epoch, signal });
-    const [{ header }, { kept }] = [root, this.source.verifier];
+    const survey = await this.survey({ epoch, signal });
+    // Each newer root waits for witnesses, so a watcher that is behind goes through those that it has.
+    if (this.source.held() < epoch) await this.latest(epoch, signal);
+    return this.stepTo(survey?.root ?? (await this.source.root({ epoch, signal })), survey, signal);
+  }
+
+  /** Gives undefined if the step must go shard by shard. */
+  private async survey(when: Parameters<WatchSource["survey"]>[1]): Promise<Surveyed | undefined> {
+    const { pages, at } = this;
+    // Over many epochs one request is better in any case, since shards may not know the first.
+    const most = Math.min(REQUEST_SPANS, when.epoch === at.epoch + 1 ? Math.max(FEW_PAGES, NAME_PAGES * this.spans.length) : Infinity);
+    if (pages.length > Math.max(most, NAME_PAGES * new Set(pages.map((page) => page.shard)).size)) return undefined;
+    const proven = pages.map((): ProvenPage[] => []);
+    let left = pages.map(({ lo, hi, records }, page) => ({ lo, hi, records, since: at.epoch, page }));
+    for (let round = 0; round < SURVEY_ROUNDS; round++) {
+      const survey = await this.source.survey(left, when, this.keysOnly);
+      if (!survey) break;
+      // What is left of a page, as after a split through it, is asked for again.
+      left = left.flatMap((span, i) => {
+        const { pages: shown, rest } = survey.scans[i] as RangeScan;
+        proven[span.page]?.push(...shown);
+        return rest ? { ...span, lo: rest.start, records: span.records.filter(({ key }) => compare(key, rest.start) >= 0) } : [];
+      });
+      if (left.length === 0) return { root: survey.root, pages: proven };
+      when = { epoch: survey.root.header.epoch, signal: when.signal };
+    }
+    return undefined;
+  }
+
+  /** Returns the pages that may differ under header, and what has become of them. */
+  private async compare(header: Header, survey: Surveyed | undefined, signal?: AbortSignal) {
+    const outcome = (older: HeldPage[], pages: ProvenPage[]) => ({ older, pages: pages.map(hold), changes: differences(recordsOf(older), recordsOf(pages)) });
+    if (equal(header.root, this.at.root)) return [];
+    if (survey) return survey.pages.map((pages, i) => outcome(this.pages.slice(i, i + 1), pages));
     const [shortcuts, byRange] = [new Shortcuts(this.source.nodes, signal), this.byRange];
-    const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, shortcuts);
-    const results = await inPieces(changed.map(({ pages }) => pages), REQUEST_PAGES, async (some, shard) => {
-      const older = { pages: some, moves: changed[shard]?.moves };
-      const pages = await this.refresh(older, header, shortcuts, byRange, signal);
-      return { pages: pages.map(hold), changes: differences(recordsOf(older.pages), recordsOf(pages)) };
-    });
+    const changed = await this.changedPages(header, shortcuts);
+    return inPieces(changed.map(({ pages }) => pages), REQUEST_PAGES, async (some, shard) =>
+      outcome(some, await this.refresh({ pages: some, moves: changed[shard]?.moves }, header, shortcuts, byRange, signal)));
+  }
+
+  private async stepTo(root: TrustedRoot, survey: Surveyed | undefined, signal?: AbortSignal): Promise<Step> {
+    const [{ header }, { kept }] = [root, this.source.verifier];
+    const results = await this.compare(header, survey, signal);
     const changes = results.flatMap((r) => r.changes);
     if (!this.keysOnly) await this.fetchValues(changes, header, signal);
-    const [since, gone] = [this.at.epoch, new Set(changed.flatMap(({ pages }) => pages))];
-    const pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
+    const [since, gone] = [this.at.epoch, new Set(results.flatMap((r) => r.older))];
+    const pages = joinPages([...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo)));
     if (this.checksHistory) {
       const held = recordsOf([...gone]);
       checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
       if (kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
     }
-    return { root, pages, update: { since, header: { ...header, root: header.root.slice() }, ...takeVersions(kept, changes, since, header.epoch) } };
+    const netOnly = header.epoch > since + 1 && !keptSince(kept, this.spans, since);
+    return { root, pages, update: { since, header: { ...header, root: header.root.slice() }, netOnly, ...takeVersions(kept, changes, since, header.epoch) } };
   }
 
   /** Gives their values to the changes that were found by their hashes. */
@@ -334,7 +414,7 @@ export class Watcher {
       const [shard, pages] = piece[0] as [number, HeldPage[]];
       const moves = await shortcuts.ask(async (node) => {
         const reply = await node.get("changes", { shard, since: this.at.epoch, epoch: header.epoch, local: 1 });
-        const proven = this.source.verifier.provenMoves(shard, this.at.root, header.root, reply.base64("proof"));
+        const proven = await inSlices(this.source.verifier.provenMoves(shard, this.at.root, header.root, reply.base64("proof")), node.signal);
         return new Map(proven.map(({ slot, by }) => [slot, by]));
       });
       return { pages: pages.filter((page) => moves?.has(page.slot) ?? true), moves };
@@ -381,7 +461,7 @@ export class Watcher {
     const query = { since: this.at.epoch, epoch: header.epoch, keys_only: this.keysOnly ? 1 : undefined, local: 1, format: "bin" };
     return shortcuts.ask(async (node) => {
       const proof = afterHead(await node.post("diff", body, query)).bytes("the proof");
-      return checkDiff(this.source.verifier.scheme, decodeG1(header.root), spans, held, this.keysOnly, proof, proven);
+      return inSlices(checkDiff(this.source.verifier.scheme, decodeG1(header.root), spans, held, this.keysOnly, proof, proven), node.signal);
     });
   }
 }

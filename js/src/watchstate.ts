@@ -7,7 +7,7 @@ import { must } from "./errors.js";
 
 const MAGIC = "shardroot watch 1\n";
 
-/** All that a watcher knows at one epoch. The pages tile the prefix. */
+/** All that a watcher knows at one epoch. The pages tile the watched keys, which all have the prefix. */
 export interface WatchState {
   prefix: Uint8Array;
   signedRoot: Uint8Array;

@@ -70,7 +70,10 @@ test("a watcher whose step over a gap outlasts the oldest epoch resumes, and the
     for (let { epoch } = await statement(); n > 0; n--) ({ epoch } = await statement(epoch + 1));
   };
   const first = await put("slow", "0");
-  const client = await behindFront(t, (url) => (url.pathname === "/v1/changes" && Number(url.searchParams.get("since")) <= first + 2 ? epochsGoBy(3) : undefined));
+  const client = await behindFront(t, (url) => {
+    if (url.pathname === "/v1/watch") return { status: 404, body: { error: "not_found", message: "" } }; // Only a watch of many pages has long steps.
+    return url.pathname === "/v1/changes" && Number(url.searchParams.get("since")) <= first + 2 ? epochsGoBy(3) : undefined;
+  });
   const watcher = await client.watch({ prefix: "slow", epoch: first });
   let [writing, written] = [true, 0];
   const writer = (async () => {

@@ -36,7 +36,7 @@ after(() => (process.kill(sealer, "SIGCONT"), cluster.stop()));
 async function away(t, prefix, late = () => false, options = {}) {
   const cost = { keys: new Set(), bytes: 0 };
   const front = await serve(async (url, request) => {
-    if (url.searchParams.has("since")) return { status: 410, body: { error: "outside_window", message: "" } };
+    if (url.searchParams.has("since") || url.pathname === "/v1/watch") return { status: 410, body: { error: "outside_window", message: "" } };
     if (late(url)) return { status: 421, body: { error: "not_held", message: "" } };
     const posted = request.method === "POST" ? await buffer(request) : undefined;
     for (const key of text(posted).match(/\/\d{4}/g) ?? []) cost.keys.add(key);

@@ -47,9 +47,10 @@ async function follow(client, watcher, until) {
   return counts;
 }
 
-/** Stands in front of a node, and may refuse a request or change its reply. */
+/** Stands in front of a node, and may refuse a request or change its reply. It has watchers go shard by shard, as those of many pages do. */
 const serveFront = (change) =>
   serve(async (url, request) => {
+    if (url.pathname === "/v1/watch") return { status: 404, body: { error: "not_found", message: "" } };
     const body = request.method === "POST" ? await buffer(request) : undefined;
     const response = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body });
     const reply = { status: response.status, body: Buffer.from(await response.arrayBuffer()) };
@@ -65,6 +66,19 @@ test("every epoch's changes, through splits", async () => {
   const counts = await follow(client, await client.watch({ prefix, epoch: first }), last);
   assert.ok(counts.put > 50 && counts.deleted > 0, JSON.stringify(counts));
   assert.ok((await cluster.command(["status"])).shards > 2);
+});
+
+test("names are followed, and caught up with, through splits", async () => {
+  const client = await connect({ onBadAnswer: assert.fail });
+  const prefixes = ["pkg/0", "pkg/13", "pkg/2"];
+  const watched = async (epoch) => new Map([...(await recordsAt(client, epoch))].filter(([key]) => prefixes.some((p) => key.startsWith(p))));
+  for (const move of ["next", "catchUp"]) {
+    const [watcher, mirror] = [await client.watch({ prefixes, epoch: first }), await watched(first)];
+    while (watcher.header.epoch < last) {
+      for (const { key, value, deleted } of (await watcher[move]()).changes) assert.ok(deleted ? mirror.delete(text(key)) : mirror.set(text(key), text(value)));
+      assert.deepEqual(mirror, await watched(watcher.header.epoch));
+    }
+  }
 });
 
 test("through a front, changes come as diffs", async (t) => {
@@ -123,7 +137,7 @@ const serveWhole = (divert) =>
     const response = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body });
     return { status: response.status, body: Buffer.from(await response.arrayBuffer()) };
   });
-const compares = (url) => url.searchParams.has("since");
+const compares = (url) => url.searchParams.has("since") || url.pathname === "/v1/watch";
 
 test("a watcher does not wait at each shard for a node that is away, but does for an epoch that only it has", async (t) => {
   simulate(t);

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +38,7 @@ type watch struct {
 	named, bounded bool // --since and --until were given
 	initial        bool
 	checkHistory   bool
+	catchUp        bool
 	client         *client.Client
 	copy           *client.Client // of --into, or nil
 	copied         bool           // an import has read the last run
@@ -52,11 +52,12 @@ type watch struct {
 
 func watchCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "watch [--prefix P]",
-		Short: "Follow the roots, and prove every change under a prefix",
-		Long: "Follow the signed roots, and check that their log only grows. With --prefix, also print each\n" +
-			"epoch's changes to the keys under it, proven to be all of them. With --state, a later run goes\n" +
+		Use:   "watch [--prefix P]... [--key K]...",
+		Short: "Follow the roots, and prove every change to some keys",
+		Long: "Follow the signed roots, and check that their log only grows. With --prefix or --key, also print\n" +
+			"each epoch's changes to those keys, proven to be all of them. With --state, a later run goes\n" +
 			"on where this one stopped, however long afterwards. It runs until Ctrl-C or --until.\n\n" +
+			"With --catch-up each step goes straight to the latest epoch, and prints the net change.\n\n" +
 			"With --until it succeeds only at exactly that epoch. It exits with 4 if that can no longer be\n" +
 			"proven, 2 if the state is past it, and 1 after Ctrl-C.",
 		Example: "  shardroot watch --prefix pkg/ --state pkg.watch --json",
@@ -64,7 +65,9 @@ func watchCommand(a *app) *cobra.Command {
 	}
 	w := &watch{app: a, until: math.MaxUint64}
 	flags := cmd.Flags()
-	prefix := flags.String("prefix", "", "follow the keys that start with `P`; '' is all of them")
+	prefixes := flags.StringArray("prefix", nil, "follow the keys that start with `P`; '' is all of them; may be repeated")
+	keys := flags.StringArray("key", nil, "follow the key `K`; may be repeated")
+	flags.BoolVar(&w.catchUp, "catch-up", false, "go straight to the latest epoch, in place of through each")
 	flags.Uint64Var(&w.since, "since", 0, "start from this `epoch` in place of the latest, unless the state file exists")
 	until := flags.Uint64("until", 0, "stop at this `epoch`, and fail if it cannot be reached")
 	flags.StringVar(&w.statePath, "state", "", "keep what is known in this `file`")
@@ -73,14 +76,10 @@ func watchCommand(a *app) *cobra.Command {
 	flags.BoolVar(&w.checkHistory, "check-history", false, "print each new version under a kept prefix, and fail unless the versions match the changes")
 	into := flags.String("into", "", "write the changes into the registry of this client config `file`, and pass only those that it has sealed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		key, err := a.key(*prefix)
+		err := w.setKeys(*prefixes, *keys)
 		if err != nil {
 			return err
 		}
-		if err := verify.Prefix(key).Validate(); err != nil {
-			return usageErrorf("%w", err)
-		}
-		w.options.Prefix, w.options.RootsOnly = key, !flags.Changed("prefix")
 		if w.bounded = flags.Changed("until"); w.bounded {
 			w.until = *until
 		}
@@ -88,14 +87,14 @@ func watchCommand(a *app) *cobra.Command {
 			return usageErrorf("--since is after --until")
 		}
 		if w.initial && w.options.RootsOnly {
-			return usageErrorf("--initial needs --prefix; '' is all keys")
+			return usageErrorf("--initial needs --key or --prefix; '' is all keys")
 		}
 		if w.checkHistory && w.options.RootsOnly {
-			return usageErrorf("--check-history needs --prefix; '' is all keys")
+			return usageErrorf("--check-history needs --key or --prefix; '' is all keys")
 		}
 		if flags.Changed("into") {
 			if w.options.RootsOnly || w.options.KeysOnly {
-				return usageErrorf("--into needs --prefix, and does not go with --keys-only")
+				return usageErrorf("--into needs --key or --prefix, and does not go with --keys-only")
 			} else if w.copy, err = a.connectCopy(*into); err != nil {
 				return err
 			}
@@ -122,6 +121,26 @@ func watchCommand(a *app) *cobra.Command {
 	return cmd
 }
 
+// setKeys has the watch follow what its flags name, or only the roots if they name nothing.
+func (w *watch) setKeys(prefixes, keys []string) error {
+	for i, text := range slices.Concat(prefixes, keys) {
+		name, err := w.key(text)
+		if err != nil {
+			return err
+		}
+		if i < len(prefixes) {
+			w.options.Prefixes, err = append(w.options.Prefixes, name), verify.Prefix(name).Validate()
+		} else {
+			w.options.Keys, err = append(w.options.Keys, name), verify.ValidateKey(name)
+		}
+		if err != nil {
+			return usageErrorf("%w", err)
+		}
+	}
+	w.options.RootsOnly = len(prefixes)+len(keys) == 0
+	return nil
+}
+
 // checkSaved returns why the flags do not fit the state file, or nil.
 func (w *watch) checkSaved() error {
 	saved := w.log.State()
@@ -129,8 +148,6 @@ func (w *watch) checkSaved() error {
 		return nil
 	}
 	switch at := w.log.Printed().Signed.Epoch; {
-	case saved.RootsOnly != w.options.RootsOnly || !bytes.Equal(saved.Prefix, w.options.Prefix):
-		return usageErrorf("%s was made with another --prefix", w.statePath)
 	case at > w.until:
 		return usageErrorf("%s is already at epoch %d, which is after --until", w.statePath, at)
 	case !w.options.KeysOnly && slices.ContainsFunc(w.log.Unprinted(), func(s watchlog.Step) bool { return s.KeysOnly }):
@@ -154,6 +171,9 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 		return err
 	}
 	defer c.Close()
+	if saved != nil && !c.IsWatchOf(saved, w.options) {
+		return usageErrorf("%s was made with another --prefix or --key", w.statePath)
+	}
 	if err := w.checkCopy(c); err != nil {
 		return err
 	}
@@ -262,7 +282,7 @@ func (w *watch) start(ctx context.Context, c *client.Client, saved *client.Watch
 func (w *watch) begin(ctx context.Context, c *client.Client, epoch uint64) error {
 	watcher, err := c.Watch(ctx, w.options, client.AtEpoch(epoch))
 	if err == nil && w.initial {
-		err = w.addRecords(ctx, c, epoch)
+		err = w.addRecords(ctx, c, watcher.State())
 	}
 	if err != nil {
 		w.log.Abandon()
@@ -272,9 +292,16 @@ func (w *watch) begin(ctx context.Context, c *client.Client, epoch uint64) error
 	return unsaved(w.log.Begin(watcher.State(), w.initial, w.options.KeysOnly))
 }
 
-func (w *watch) addRecords(ctx context.Context, c *client.Client, epoch uint64) error {
-	q := verify.Prefix(w.options.Prefix)
-	q.KeysOnly = w.options.KeysOnly
+func (w *watch) addRecords(ctx context.Context, c *client.Client, state *client.WatchState) error {
+	for _, span := range state.Spans() {
+		if err := w.addRange(ctx, c, verify.Question{Start: span.Start, End: span.End, KeysOnly: w.options.KeysOnly}, state.Signed.Epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *watch) addRange(ctx context.Context, c *client.Client, q verify.Question, epoch uint64) error {
 	for segment, err := range c.Range(ctx, q, client.AtEpoch(epoch)) {
 		if err != nil {
 			return err
@@ -293,7 +320,11 @@ func (w *watch) addRecords(ctx context.Context, c *client.Client, epoch uint64) 
 // step moves the watcher on, and records that in the log.
 func (w *watch) step(ctx context.Context) error {
 	var added uint64 // the epoch of the parts in the log
-	update, err := w.watcher.NextInParts(ctx, w.until, func(epoch uint64, part []client.Change) error {
+	move := w.watcher.NextInParts
+	if w.catchUp {
+		move = w.watcher.CatchUpInParts
+	}
+	update, err := move(ctx, w.until, func(epoch uint64, part []client.Change) error {
 		if epoch != added {
 			w.log.Abandon()
 		}
@@ -400,8 +431,10 @@ func (w *watch) showStart(offer *watchlog.Offer) error {
 	place := w.log.Printed()
 	place.Records -= w.watcher.VersionsBy(place.Signed.Epoch)
 	at, what := basisOf(place.Signed.Root, place.Signed), "the roots"
-	if !w.options.RootsOnly {
-		what = count(place.Records, "record") + " under " + w.showKey(w.options.Prefix)
+	if names := len(w.options.Prefixes) + len(w.options.Keys); names == 1 && len(w.options.Keys) == 0 {
+		what = count(place.Records, "record") + " under " + w.showKey(w.options.Prefixes[0])
+	} else if names > 0 {
+		what = count(place.Records, "record") + " of " + count(names, "name")
 	}
 	return w.print(placeJSON{"start", place.Records, w.options.KeysOnly, at, offer}, "watching %s, starting %v", what, at)
 }
@@ -463,8 +496,15 @@ func (w *watch) showStep(step *watchlog.Step) error {
 	if versions > 0 {
 		what = count(versions, "version") + " and " + what
 	}
-	if skipped > 0 {
+	// Only --check-history prints the versions, which show what the epochs between had.
+	netOnly := skipped > 0 && !w.options.RootsOnly && (!w.checkHistory || !w.watcher.KeepsHistoryFrom(step.From.Signed.Epoch))
+	switch {
+	case skipped > 0 && !w.catchUp:
 		what = fmt.Sprintf("%s could no longer be proven; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
+	case netOnly:
+		what = fmt.Sprintf("passed over %s, whose values are not shown; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
+	case skipped > 0:
+		what = fmt.Sprintf("passed over %s; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
 	}
 	return w.print(struct {
 		Event    string `json:"event"`
@@ -472,6 +512,7 @@ func (w *watch) showStep(step *watchlog.Step) error {
 		Skipped  uint64 `json:"skipped"`
 		Changes  int    `json:"changes"`
 		Versions int    `json:"versions,omitempty"`
+		NetOnly  bool   `json:"net_only,omitempty"`
 		basis
-	}{"epoch", step.From.Signed.Epoch, skipped, changes, versions, at}, "%s %v", what, at)
+	}{"epoch", step.From.Signed.Epoch, skipped, changes, versions, netOnly && w.catchUp, at}, "%s %v", what, at)
 }

@@ -190,6 +190,9 @@ func AppendDiff(dst []byte, runs []Run) []byte {
 	return codec.Append(dst, walkSegment(formatDiff, &runs, scheme.Shape{}, (&dictionary{}).walkRecords))
 }
 
+// IsDiff reports whether data claims to be a diff, and not a segment.
+func IsDiff(data []byte) bool { return len(data) > 0 && data[0] == formatDiff }
+
 // ParseDiff is ParseRange for a diff. The reader holds count records, and held returns each.
 func ParseDiff(data []byte, shape scheme.Shape, count int, held func(i int) page.Record) ([]Run, error) {
 	var runs []Run

@@ -31,6 +31,7 @@ const (
 	PathShard       = "/v1/shard"        // Answer with a shard proof, ShardJSON
 	PathChanges     = "/v1/changes"      // Answer with a proof of changes, ShardJSON
 	PathDiff        = "/v1/diff"         // POST Spans; Answer with a diff, ShardJSON
+	PathWatch       = "/v1/watch"        // POST Watched; Survey, in binary only
 	PathPages       = "/v1/pages"        // Pages, PagesJSON
 	PathStatus      = "/v1/status"       // Status, in JSON only
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too

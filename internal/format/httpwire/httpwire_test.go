@@ -84,6 +84,8 @@ func FuzzBodies(f *testing.F) {
 		&Questions{Items: []Question{{Key: []byte("k"), Epoch: Some(2)}}},
 		&Answers{Head: head, Items: []Item{{Code: NotHeld}}},
 		&Spans{Spans: []verify.Span{{End: []byte("k")}}},
+		&Watched{Spans: []HeldSpan{{Span: verify.Span{End: []byte("k")}, HeldEnd: 3, Sum: SumOf(nil)}}},
+		&Survey{Parts: Parts{Head: head, Parts: make([]verify.Part, 1)}, Newest: 4},
 		&Keys{Keys: [][]byte{{1}}},
 		&Parts{Head: head, Parts: []verify.Part{{Indexes: []int{1}, Proof: []byte("proof")}}},
 		&Consistency{Proof: head.Consistency},

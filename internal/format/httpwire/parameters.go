@@ -36,6 +36,7 @@ var (
 		PathShard:       withHead("shard"),
 		PathChanges:     withHead("shard", "since"),
 		PathDiff:        withHead("since", "keys_only"),
+		PathWatch:       withHead("keys_only"),
 		PathPages:       withHead("shard", "start", "keys_only"),
 		PathStatus:      reading("detail"),
 		PathSteps:       reading(),

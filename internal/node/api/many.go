@@ -101,10 +101,15 @@ func parseKeysJSON(body []byte) (keys [][]byte, err error) {
 	return keys, nil
 }
 
-// A gathering is the answer to one request for many keys, as it grows.
+// A gathering is the answer to one request for many keys or spans, as it grows.
 type gathering struct {
-	keys  [][]byte
+	keys  [][]byte // nil for spans
 	epoch uint64
+	// A holder is sent query, with the epoch, and the question about some indexes.
+	query    httpwire.Query
+	question func(indexes []int) codec.Walker
+	// newReply returns what to decode its reply into, and the parts of that.
+	newReply func() (codec.Walker, *httpwire.Parts)
 
 	mu    sync.Mutex // held to change the rest, or the exchange
 	parts []verify.Part
@@ -119,20 +124,23 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 	if err != nil {
 		return err
 	}
-	g := &gathering{keys: keys}
+	g := &gathering{keys: keys, query: httpwire.Query{Shared: true}}
+	g.question = func(indexes []int) codec.Walker { return &httpwire.Keys{Keys: pick(keys, indexes)} }
+	g.newReply = func() (codec.Walker, *httpwire.Parts) {
+		parts := new(httpwire.Parts)
+		return parts, parts
+	}
 	if g.epoch, err = s.epoch(x, keys[0]); err != nil {
 		return err
 	}
 	if err := x.hold(2*lookupBytes*int64(len(keys)) + reads.ScratchBytes(len(keys))); err != nil {
 		return err
 	}
-	g.refusals, g.asked = make([]*httpwire.Error, len(keys)), make([][]wire.Peer, len(keys))
+	g.refusals = make([]*httpwire.Error, len(keys))
 	if err := s.proveOwn(x, g); err != nil {
 		return err
 	}
-	for more := !x.q.Local; more; {
-		more = s.gather(x, g)
-	}
+	s.gatherAll(x, g)
 	if len(g.parts) == 0 {
 		return g.refusals[0]
 	}
@@ -146,6 +154,28 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 	return x.sendBinary(&reply)
 }
 
+func pick[T any](items []T, indexes []int) []T {
+	picked := make([]T, len(indexes))
+	for j, i := range indexes {
+		picked[j] = items[i]
+	}
+	return picked
+}
+
+// refuse notes why this node has no part for index i.
+func (g *gathering) refuse(x *exchange, i int, err error) {
+	g.refusals[i] = new(asRefusal(err))
+	g.refusals[i].Nodes = x.inOrderOfAttempt(g.refusals[i].Nodes)
+}
+
+// gatherAll asks holders for what this node has refused, unless the request is local.
+func (s *Server) gatherAll(x *exchange, g *gathering) {
+	g.asked = make([][]wire.Peer, len(g.refusals))
+	for more := !x.q.Local; more; {
+		more = s.gather(x, g)
+	}
+}
+
 // proveOwn adds the part for the keys that this node can prove.
 func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
 	var part verify.Part
@@ -157,8 +187,7 @@ func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
 	s.lookUp(x, lookups)
 	for i := range lookups {
 		if l := &lookups[i]; l.Err != nil {
-			g.refusals[i] = new(asRefusal(l.Err))
-			g.refusals[i].Nodes = x.inOrderOfAttempt(g.refusals[i].Nodes)
+			g.refuse(x, i, l.Err)
 		} else {
 			part.Indexes, keys, proofs = append(part.Indexes, i), append(keys, l.Key), append(proofs, l.Proof)
 		}
@@ -195,12 +224,9 @@ func (s *Server) gather(x *exchange, g *gathering) bool {
 // gatherFrom adds what one node proves of the keys at indexes. It does not check
 // the proofs: the reader does.
 func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int) {
-	var asked httpwire.Keys
-	for _, i := range indexes {
-		asked.Keys = append(asked.Keys, g.keys[i])
-	}
-	q := httpwire.Query{Epoch: httpwire.Some(g.epoch), Shared: true, Binary: true}
-	reply, err := s.askHolder(x, url, q, codec.Append(nil, &asked), func(bytes int64) error {
+	q := g.query
+	q.Epoch, q.Binary = httpwire.Some(g.epoch), true
+	reply, err := s.askHolder(x, url, q, codec.Append(nil, g.question(indexes)), func(bytes int64) error {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if g.bytes >= fullAnswersBytes {
@@ -209,9 +235,9 @@ func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int
 		g.bytes += int(bytes)
 		return x.hold(2 * bytes)
 	})
-	var got httpwire.Parts
+	whole, got := g.newReply()
 	var referred []httpwire.Node
-	if err == nil && (reply.status != http.StatusOK || codec.Decode(reply.body, &got) != nil || !got.Fits(len(indexes))) {
+	if err == nil && (reply.status != http.StatusOK || codec.Decode(reply.body, whole) != nil || !got.Fits(len(indexes))) {
 		referred, err = s.refusalOf(reply)
 	}
 	g.mu.Lock()

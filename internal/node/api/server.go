@@ -159,6 +159,7 @@ func newServer(cfg Config, prover Prover) *Server {
 		httpwire.PathShard:       {get: s.shard, proves: true},
 		httpwire.PathChanges:     {get: s.changes, proves: true},
 		httpwire.PathDiff:        {post: s.diff, proves: true},
+		httpwire.PathWatch:       {post: s.watch, proves: true},
 		httpwire.PathPages:       {get: s.pages, proves: true, line: line.New(routeTurns)},
 	}
 	s.keyRoute, s.keysRoute, s.rangeRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys], s.routes[httpwire.PathRange]

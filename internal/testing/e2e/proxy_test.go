@@ -17,6 +17,18 @@ import (
 // that URL. Nil makes the proxy fail.
 type lie func(node string, r *http.Request, reply []byte) []byte
 
+var noSuchPath = []byte(`{"error":"not_found","message":"there is no such path","epoch":0}`)
+
+// shardByShard refuses to survey a watch's pages, so that change meets the questions that a watch of many pages asks.
+func shardByShard(change lie) lie {
+	return func(node string, r *http.Request, reply []byte) []byte {
+		if r.URL.Path == httpwire.PathWatch {
+			return noSuchPath
+		}
+		return change(node, r, reply)
+	}
+}
+
 // behindProxies returns a shell whose client reaches each node only through a
 // proxy, and the proxies' URLs by their nodes'.
 func behindProxies(t *testing.T, c *Cluster, change lie) (shell, map[string]string) {
@@ -30,6 +42,8 @@ func behindProxies(t *testing.T, c *Cluster, change lie) (shell, map[string]stri
 			if status == http.StatusOK {
 				if body = change(p.URL, r, body); body == nil {
 					status = http.StatusBadGateway
+				} else if bytes.Equal(body, noSuchPath) {
+					status = http.StatusNotFound
 				}
 			}
 			for node, proxy := range proxies {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -214,16 +215,28 @@ func (f *fork) lie(_ string, r *http.Request, body []byte) []byte {
 		if q.Epoch.Set {
 			h = f.headers[q.Epoch.N]
 		}
-		head, _ := rootlog.Head(h.Epoch+1, f.log)
-		var signatures []verify.Signature
-		for _, signer := range f.signers {
-			signature, _ := rootlog.Sign(f.key, signer, head)
-			signatures = append(signatures, signature)
+		return codec.Append(nil, &httpwire.Answer{Head: f.head(h)})
+	case httpwire.PathWatch:
+		var reply httpwire.Survey
+		if codec.Decode(body, &reply) != nil || reply.Epoch >= uint64(len(f.headers)) {
+			return noSuchPath
 		}
-		s, _ := rootlog.Assemble(f.key, h, head, signatures, f.log)
-		return codec.Append(nil, &httpwire.Answer{Head: httpwire.Head{Epoch: h.Epoch, SignedRoot: s.Bytes()}})
+		reply.Head = f.head(f.headers[reply.Epoch])
+		return codec.Append(nil, &reply)
 	}
 	return body
+}
+
+// head signs one of the fork's headers.
+func (f *fork) head(h verify.Header) httpwire.Head {
+	head, _ := rootlog.Head(h.Epoch+1, f.log)
+	var signatures []verify.Signature
+	for _, signer := range f.signers {
+		signature, _ := rootlog.Sign(f.key, signer, head)
+		signatures = append(signatures, signature)
+	}
+	s, _ := rootlog.Assemble(f.key, h, head, signatures, f.log)
+	return httpwire.Head{Epoch: h.Epoch, SignedRoot: s.Bytes()}
 }
 
 // showingOldPages answers a question for a diff as if nothing had changed.
@@ -297,7 +310,7 @@ func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
 			reply.Proof = proof.AppendDiff(nil, nil)
 		}),
 	} {
-		fooled, _ := behindProxies(t, c, change)
+		fooled, _ := behindProxies(t, c, shardByShard(change))
 		if out := fooled.text(t, 5, "watch", "--prefix", watched, "--state", state, until); strings.Count(out.Stdout, "\n") != 1 {
 			t.Errorf("%s: got %q, want nothing after the start", name, out.Stdout)
 		}
@@ -323,7 +336,7 @@ func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
 	// the split, and each other fails once, so that no hedge overtakes the lie.
 	var mu sync.Mutex
 	var asked []string
-	fooled, proxies := behindProxies(t, c, func(node string, r *http.Request, reply []byte) []byte {
+	fooled, proxies := behindProxies(t, c, shardByShard(func(node string, r *http.Request, reply []byte) []byte {
 		if r.URL.Path != httpwire.PathDiff || r.URL.Query().Get("epoch") != fmt.Sprint(older.Epoch+1) {
 			return reply
 		}
@@ -336,7 +349,7 @@ func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
 			return nil
 		}
 		return reply
-	})
+	}))
 	out := fooled.text(t, 0, "watch", "--json", "--prefix", watched, fmt.Sprint("--since=", first.Epoch), until)
 	mu.Lock()
 	defer mu.Unlock()
@@ -398,7 +411,7 @@ func TestWatchCatchesLies(t *testing.T) {
 		"the log is rewritten":        newFork(t, c, result.Epoch).lie,
 	} {
 		t.Run(name, func(t *testing.T) {
-			fooled, _ := behindProxies(t, c, change)
+			fooled, _ := behindProxies(t, c, shardByShard(change))
 			if out := watch(t, fooled, 5); strings.Count(out.Stdout, "\n") != 1 {
 				t.Errorf("got %q, want nothing after the start", out.Stdout)
 			}
@@ -407,12 +420,12 @@ func TestWatchCatchesLies(t *testing.T) {
 
 	// One liar among honest nodes is named, and hides nothing.
 	_, holders := c.Holders(t, key)
-	fooled, proxies := behindProxies(t, c, func(node string, r *http.Request, reply []byte) []byte {
+	fooled, proxies := behindProxies(t, c, shardByShard(func(node string, r *http.Request, reply []byte) []byte {
 		if node == holders[0].URL {
 			return hideThePage(node, r, reply)
 		}
 		return reply
-	})
+	}))
 	if out := watch(t, fooled, 0); !strings.Contains(out.Stdout, "put\tpkg/300x\tmalware\n") || !strings.Contains(out.Stderr, proxies[holders[0].URL]) {
 		t.Errorf("got %+v, want the change and the liar", out)
 	}
@@ -448,7 +461,9 @@ func TestResumedWatchChecksItsLog(t *testing.T) {
 	}
 
 	fooled, _ := behindProxies(t, c, newFork(t, c, w.State().Signed.Epoch).lie)
-	if _, err := Open(t, fooled.config).ResumeWatch(saved, false).Next(t.Context()); !errors.Is(err, client.ErrBadProof) {
-		t.Errorf("with a rewritten log: got %v", err)
+	for _, move := range []func(*client.Watcher, context.Context) (*client.Update, error){(*client.Watcher).Next, (*client.Watcher).CatchUp} {
+		if _, err := move(Open(t, fooled.config).ResumeWatch(saved, false), t.Context()); !errors.Is(err, client.ErrBadProof) {
+			t.Errorf("with a rewritten log: got %v", err)
+		}
 	}
 }

@@ -1,0 +1,34 @@
+# Watching names, and catching up in one step
+
+A phone watches a few names and is mostly offline. With an archive, a resumed watch replayed every epoch, at three requests each, so a week would have taken about 820,000.
+Twenty names were twenty watchers, and took 33 to 47 requests a second. The targets were five requests for a name however long it was away, and one request an epoch for twenty.
+
+## What one step asks
+
+| Option | Outcome |
+|---|---|
+| Keep the proofs of moves, and send all shards' in one request | Not built. A shard's moves take 34 bytes for each page that anybody changed, so the phone pays for strangers' writes. Each shard also takes a pairing check, and both epochs must be on one server |
+| A stream on which the node pushes changes | Not built. Silence proves nothing, a node must keep state for each phone, and fronts cut long replies |
+| A range proof without values for each name | Needs no older epoch, but sends 45 bytes for every record in every epoch. It is the last resort below |
+| **A survey: a diff for each held page, gathered by any node, under the root in the same reply** | Chosen. A diff is already a range proof with the held records left out, so there is no new argument to make, and one pairing check covers all the names |
+
+A node needs the older epoch to know what the reader holds. When that has gone, it compares a 16-byte sum of each page from the request with its own records, and sends a diff that keeps them all if the two agree.
+So only changed pages send their keys again, no archive is asked, and catching up is the same request as any other step. No proof rests on the sum: a wrong one only makes the check fail.
+Eight bytes would have let a publisher find a collision, and make honest nodes look like liars.
+
+A survey costs an opening for each page in every step, whatever changed. So a large prefix still asks its shards which pages moved. That way also stays as the fallback, since one lying holder can spoil what every node gathers.
+Only a refusal for overload is not followed by it.
+
+## Wrong guesses
+
+- The node first made a diff only if the older epoch was "at hand". That means only the newest cut of a shard, so every step with a change took a second request for values. The table of faults counts requests, and showed it.
+- Once the root came with the step, a watcher no longer knew that it was behind, and `watch --into` needs that to share its waits. The reply now names the node's newest epoch. It is believed for nothing else.
+- Watchers that shared a request came apart for good once one was an epoch late. A group now lets the one before it finish first, so that they join up again.
+- A shard that split through a held page sent the whole step the slower way: 33 requests in place of 5. The rest of such a page is now asked for again.
+- Twenty names with their versions filled more than 32 pages in three shards, and were taken for a large prefix. The rule now also counts the names.
+
+## What it cannot show
+
+Catching up proves the log's growth and the net change. Under a kept prefix the versions are records, so the net change has them all. Elsewhere a value that came and went is lost, and the update says so.
+`next` is unchanged, because a monitor relies on getting each epoch.
+
