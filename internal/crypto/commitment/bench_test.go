@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
 // A fullScale registry computes the keys of a shard only when it is asked for.
@@ -146,16 +147,16 @@ func (n *node) open(b *testing.B, p *commitment.Prover, s state, slot int) {
 
 func (n *node) anySlot() int { return int(n.random.Uint64() % uint64(n.used)) }
 
-// A stopwatch adds up the parts of a loop that count.
+// A stopwatch adds up the CPU time of the parts of a loop that count. So rivals can run at once on one core.
 type stopwatch struct {
 	spent time.Duration
 	units int
 }
 
 func (s *stopwatch) time(units int, f func()) {
-	start := time.Now()
+	start := priority.ProcessCPU()
 	f()
-	s.spent, s.units = s.spent+time.Since(start), s.units+units
+	s.spent, s.units = s.spent+priority.ProcessCPU()-start, s.units+units
 }
 
 func (s *stopwatch) report(b *testing.B, unit string) {

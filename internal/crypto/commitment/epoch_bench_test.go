@@ -34,12 +34,7 @@ func BenchmarkEpoch(b *testing.B) {
 			for b.Loop() {
 				e.run(b)
 			}
-			all := stopwatch{units: e.watches[0].units}
-			for i, watch := range e.watches {
-				watch.report(b, epochParts[i])
-				all.spent += watch.spent
-			}
-			all.report(b, "write")
+			e.report(b)
 		})
 	}
 }
@@ -53,6 +48,15 @@ type epochs struct {
 	reads, readReplicas int
 	replicas            [][3]*commitment.Prover
 	watches             [len(epochParts)]stopwatch
+}
+
+func (e *epochs) report(b *testing.B) {
+	all := stopwatch{units: e.watches[0].units}
+	for i, watch := range e.watches {
+		watch.report(b, epochParts[i])
+		all.spent += watch.spent
+	}
+	all.report(b, "write")
 }
 
 // start gives each replica its own memory of the keys, and each primary all its leaves.
@@ -85,7 +89,7 @@ func (e *epochs) run(b *testing.B) {
 		func() { e.follow(b, before) },
 		e.copy,
 		func() { e.check(b, state) },
-		e.seal,
+		func() { e.seal(benchWindow) },
 		func() { e.read(b, state) },
 	} {
 		e.watches[part].time(e.shards*e.dirty, work)
@@ -136,11 +140,11 @@ func (e *epochs) check(b *testing.B, state func(shard, replica int) commitment.S
 	}
 }
 
-func (e *epochs) seal() {
+func (e *epochs) seal(window uint64) {
 	for i, j := range e.jobs {
 		for _, p := range e.replicas[i] {
 			p.Sealed(j.Seq)
-			p.Forget(max(j.Seq, benchWindow) - benchWindow)
+			p.Forget(max(j.Seq, window) - window)
 		}
 	}
 }
