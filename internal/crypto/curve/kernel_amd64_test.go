@@ -44,7 +44,7 @@ func TestStripesComputeTheSumsOfWrites(t *testing.T) {
 	s, summer := newSource(6), fastestKernel().laneSummer()
 	points := s.points(1024)
 	for _, lengths := range [][]int{{1}, {6, 7, 5}, {minSortedTerms - 1, 22}, {64}} {
-		for _, count := range []int{8, 24, 272} {
+		for _, count := range []int{1, 2, 3, 5, 8, 11, 24, 272} {
 			var sums []Sum
 			for i := range count * len(lengths) {
 				n := lengths[i%len(lengths)]
@@ -61,9 +61,8 @@ func TestStripesComputeTheSumsOfWrites(t *testing.T) {
 					left++
 				}
 			}
-			// Only the last group of a run may be too empty.
-			if left*20 > len(sums) {
-				t.Errorf("lengths %v: got %d of %d sums left, want nearly none", lengths, left, len(sums))
+			if left > 0 {
+				t.Errorf("lengths %v: got %d of %d sums left, want none", lengths, left, len(sums))
 			}
 		}
 	}

@@ -5,6 +5,7 @@ package curve
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
@@ -17,7 +18,7 @@ import (
 //
 // A row of eight terms becomes a stripe: a row of points for each position of their digits.
 // The stripes of a group are added together, and Horner's rule then folds the last one.
-// The lanes of a group are eight sums.
+// The lanes of a group are eight sums, or strands of fewer.
 // A row of combs becomes a short stripe for each tooth, which leaves little to fold.
 
 const (
@@ -50,6 +51,18 @@ type stripedSum struct {
 	terms span
 }
 
+// A strand is what one lane adds up: a sum, or some terms of one that would leave lanes idle.
+type strand struct {
+	stripedSum
+	whole bool
+}
+
+type partial struct {
+	index  int
+	value  Point
+	spoilt bool // it has met an equal or opposite point
+}
+
 // A termRow is the terms that one stripe is made from.
 type termRow struct {
 	group int32
@@ -61,7 +74,7 @@ type stripe = span
 
 // A group is stripes that add up to one.
 type group struct {
-	sums    span   // for each lane
+	sums    span   // of the strands
 	stripes int    // how many are left, made or not
 	held    stripe // one that waits for a partner, unless it is empty
 }
@@ -81,6 +94,10 @@ type striper struct {
 	pieces  [][3]eisenstein
 	terms   []stripedTerm
 	taken   []stripedSum
+	strands []strand
+	// partials are the values of the strands that are not whole, with their sums' places.
+	partials []partial
+	totals   []Jacobian
 
 	groups   []group
 	termRows []termRow
@@ -180,6 +197,8 @@ func (s *striper) run() {
 	}
 	clear(s.terms[1:])
 	clear(s.taken)
+	clear(s.strands)
+	s.strands = s.strands[:0]
 	s.pieces, s.terms, s.taken, s.groups, s.termRows = s.pieces[:1], s.terms[:1], s.taken[:0], s.groups[:0], s.termRows[:0]
 }
 
@@ -208,38 +227,76 @@ func (s *striper) addUpGroups() {
 		s.round()
 	}
 	s.finishFolded()
+	s.joinPartials()
 }
 
-// formGroups puts sums of like lengths together, and leaves those that would keep most lanes idle.
+// formGroups puts sums of like lengths together.
 func (s *striper) formGroups() {
 	slices.SortFunc(s.taken, func(a, b stripedSum) int { return cmp.Compare(b.terms.length, a.terms.length) })
-	for at, teeth := 0, s.striping.teeth; at < len(s.taken); {
-		first, number := s.taken[at].terms, int32(len(s.groups))
-		sums, terms := s.taken[at:min(at+lanes, len(s.taken))], int32(0)
-		for _, sum := range sums {
-			terms += sum.terms.length
+	for rest := s.taken; len(rest) > 0 && rest[0].terms.length > 0; {
+		count, length := bestGroup(rest)
+		first, number := len(s.strands), int32(len(s.groups))
+		for _, sum := range rest[:count] {
+			whole := sum.terms.length <= length
+			for left := sum.terms; left.length > 0; sum.start = nil {
+				sum.terms = span{left.from, min(left.length, length)}
+				s.strands, left = append(s.strands, strand{sum, whole}), span{left.from + length, left.length - length}
+			}
 		}
-		// A lane costs half of what an arena spends on a term. For one term an arena is no better.
-		least := first.length * lanes / 2
-		if first.length >= minSortedTerms {
-			least = first.length * (lanes - 1) // A sorter is nearly as quick.
-		}
-		if first.length == 0 || first.length > 1 && terms < least {
-			at++
-			continue
-		}
-		for i := range first.length {
+		for i := range length {
 			r := termRow{group: number}
-			for lane, sum := range sums {
+			for lane, sum := range s.strands[first:] {
 				if i < sum.terms.length {
 					r.terms[lane] = sum.terms.from + i
 				}
 			}
 			s.termRows = append(s.termRows, r)
 		}
-		s.groups = append(s.groups, group{sums: span{int32(at), int32(len(sums))}, stripes: int(first.length) * teeth})
-		at += len(sums)
+		s.groups = append(s.groups, group{sums: span{int32(first), int32(len(s.strands) - first)}, stripes: int(length) * s.striping.teeth})
+		rest = rest[count:]
 	}
+}
+
+// foldRows is how many rows of terms take as long as Horner's rule.
+const foldRows = 3
+
+// bestGroup returns how many of the first sums share a group, and how long their strands are. It takes the most work for its time.
+func bestGroup(sums []stripedSum) (count int, length int32) {
+	sums = sums[:min(lanes, len(sums))]
+	longest := sums[0].terms.length
+	if len(sums) == lanes && sums[lanes-1].terms.length >= longest-foldRows {
+		return lanes, longest
+	}
+	var work, bestWork int32
+	for n := 1; n <= len(sums); n++ {
+		work += lanes*sums[n-1].terms.length + foldRows
+		least := int32(1 + sort.Search(int(longest), func(i int) bool {
+			strands := 0
+			for _, sum := range sums[:n] {
+				strands += (int(sum.terms.length) + i) / (i + 1)
+			}
+			return strands <= lanes
+		}))
+		if work*(length+foldRows) >= bestWork*(least+foldRows) {
+			count, length, bestWork = n, least, work
+		}
+	}
+	return count, length
+}
+
+// joinPartials writes out the sums that were divided into strands.
+func (s *striper) joinPartials() {
+	sums := s.partials[:0]
+	s.totals = s.totals[:0]
+	for _, p := range s.partials {
+		if len(sums) == 0 || sums[len(sums)-1].index != p.index {
+			sums, s.totals, s.done[p.index] = append(sums, p), append(s.totals, Jacobian{}), true
+		}
+		s.totals[len(sums)-1].AddMixed(&p.value)
+		s.done[p.index] = s.done[p.index] && !p.spoilt
+	}
+	s.kernel.plain.affine(s.totals, func(i int) *Point { return &s.out[sums[i].index] })
+	s.partials = s.partials[:0]
 }
 
 // buildTables gives each tooth of each row of terms a row for each orbit, at the start of s.rows.
@@ -355,8 +412,10 @@ func (s *striper) fold(sums span, st stripe) {
 	for lane := range refs {
 		refs[lane] = refTo(lane)
 	}
-	for lane, sum := range within(s.taken, sums) {
-		s.points[lane] = *sum.start
+	for lane, sum := range within(s.strands, sums) {
+		if sum.start != nil {
+			s.points[lane] = *sum.start
+		}
 	}
 	addLanes(acc, &s.points[0], &refs)
 	s.free = append(s.free, st.from)
@@ -368,8 +427,12 @@ func (s *striper) fold(sums span, st stripe) {
 // finishFolded writes out the sums in the accumulators.
 func (s *striper) finishFolded() {
 	s.kernel.affine(len(s.folded), func(n int, points *[lanes]Point, degenerate uint8) {
-		for lane, sum := range within(s.taken, s.folded[n]) {
-			s.out[sum.index], s.done[sum.index] = points[lane], degenerate>>lane&1 == 0
+		for lane, sum := range within(s.strands, s.folded[n]) {
+			if spoilt := degenerate>>lane&1 != 0; sum.whole {
+				s.out[sum.index], s.done[sum.index] = points[lane], !spoilt
+			} else {
+				s.partials = append(s.partials, partial{sum.index, points[lane], spoilt})
+			}
 		}
 	})
 	s.folded = s.folded[:0]
