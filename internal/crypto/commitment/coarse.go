@@ -21,7 +21,7 @@ func (v *version) hasGroups(c *Checker) bool {
 // coarsened returns v without its families' terms. It returns nil if they are all in one
 // group, or if v has none already.
 func (v *version) coarsened(c *Checker) *version {
-	if !v.hasGroups(c) || v.isCoarse(c) && v.groups == nil {
+	if !v.hasGroups(c) || v.isCoarse(c) && v.groups == nil && v.replaced == nil {
 		return nil
 	}
 	return v.with(slices.Clone(v.upper[:v.coarsePoints(c)]))
@@ -38,11 +38,15 @@ func (p *Prover) groupTerms(v *version, values Vector, slot int) (terms, error) 
 	if made := p.budget.remade.get(name); made != nil && len(made.terms) == 2*count {
 		return split(made.terms), nil
 	}
+	if unpacked := v.group(c, group); len(unpacked.u) > 0 {
+		return unpacked, nil
+	}
 	points := make([]Point, 2*count)
 	families := split(points)
-	if v.unpack(group, families) {
+	if v.replaced != nil && p.gatherGroup(v, group, families) && addsUp(families.u, &name.u) {
 		return families, nil
 	}
+	clear(points)
 	b, d := batches.Get(), diffWithin(Vector{}, values, first, end)
 	bases, keys, err := b.leanColumns(p.slice, d.slots, 1)
 	if err != nil {

@@ -33,7 +33,7 @@ func TestATightBudgetKeepsEveryStateOfTheWindow(t *testing.T) {
 	const states, used = 100, 58
 	setup, budget := committest.New(t, testShape), commitment.NewBudget(160<<10)
 	p := commitment.NewProver(setup.Slice(t, testShard), budget)
-	all := history(t, p, states, used)
+	all := historyOf(t, p, states, used, used)
 	coarse := p.Coarse()
 	if _, thin := p.Held(); len(thin) != states-2 || len(coarse) < states/2 || budget.UsedBytes() > 170<<10 {
 		t.Fatalf("%d versions are thin, %d of them coarse, in %d bytes; want all, and most coarse", len(thin), len(coarse), budget.UsedBytes())
@@ -66,7 +66,7 @@ func TestOldStatesArePackedBeforeAnyLosesTerms(t *testing.T) {
 	setup, ample := committest.New(t, testShape), commitment.NewBudget(0)
 	ample.Stretch(1 << 30)
 	p := commitment.NewProver(setup.Slice(t, testShard), ample)
-	all := history(t, p, states, used)
+	all := historyOf(t, p, states, used, used)
 	if got := p.Packed(); len(got) != states-2 {
 		t.Fatalf("the packed versions are %v, want all but the live ones", got)
 	}
@@ -75,7 +75,7 @@ func TestOldStatesArePackedBeforeAnyLosesTerms(t *testing.T) {
 
 	tight := commitment.NewBudget(ample.UsedBytes() + 8<<10)
 	p = commitment.NewProver(setup.Slice(t, testShard), tight)
-	if history(t, p, states, used); len(p.Packed()) == 0 || !slices.Equal(p.Packed(), p.Coarse()) {
+	if historyOf(t, p, states, used, used); len(p.Packed()) == 0 || !slices.Equal(p.Packed(), p.Coarse()) {
 		t.Errorf("%v are coarse and %v packed, want some versions packed and none without its terms", p.Coarse(), p.Packed())
 	}
 }
@@ -84,7 +84,7 @@ func TestAFlippedBitInAPackedTermIsNeverServed(t *testing.T) {
 	setup, budget := committest.New(t, testShape), commitment.NewBudget(0)
 	budget.Stretch(1 << 30)
 	p := commitment.NewProver(setup.Slice(t, testShard), budget)
-	all := history(t, p, 8, 58)
+	all := historyOf(t, p, 8, 58, 58)
 	points := p.PackedPoints(3)
 	for i := range points {
 		// The sign always gives another point, and the lowest bit half of the time.

@@ -17,7 +17,7 @@ type Copy struct {
 	// Base is the data of the state that Points amend. With the identity they amend nothing.
 	Base   Point
 	Places []uint32 // of Points among the terms
-	Points []Point
+	Points []Point  // They need not lie on the curve until they are checked.
 	// Report has the state's Report.Terms, for a replica that takes the shard over. It may be empty.
 	Report []Point
 }

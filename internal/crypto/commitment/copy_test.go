@@ -41,12 +41,17 @@ func (p *pair) adopt(c commitment.Copy) error {
 
 // ready reports whether the backup opens a slot without deriving, and checks the opening.
 func (p *pair) ready(slot uint32) bool {
-	requests := []commitment.Request{{State: commitment.State{Prover: p.backup, Seq: p.seq, Data: p.Data}, Values: p.values, Slots: []uint32{slot}}}
-	if commitment.OpenAll(requests); requests[0].Err != nil {
+	if !p.open(slot) {
 		return false
 	}
 	checkOpen(p.t, p.setup, p.backup, testShard, p.seq, p.values, p.Report, slot)
 	return true
+}
+
+func (p *pair) open(slot uint32) bool {
+	requests := []commitment.Request{{State: commitment.State{Prover: p.backup, Seq: p.seq, Data: p.Data}, Values: p.values, Slots: []uint32{slot}}}
+	commitment.OpenAll(requests)
+	return requests[0].Err == nil
 }
 
 func TestABackupOpensWithCopiedTermsAsTheShardGrows(t *testing.T) {

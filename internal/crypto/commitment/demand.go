@@ -6,8 +6,10 @@ import "sync/atomic"
 // cost, without a read, about what a reader would pay for its lack (journal/term-checks.md).
 
 const (
-	// pairingSlots is how many changed slots' copied terms cost as much to check as a pairing does.
-	pairingSlots = 1 << 10
+	// checkSlots is how many changed slots' copied terms cost as much to check with their epochs as a reader pays to check them alone.
+	checkSlots = 1 << 8
+	// No leaves are dropped before leastUnread slots have changed without a read.
+	leastUnread = 1 << 10
 	// readSlots is how many slots' terms can be moved for what a reader spends on one leaf.
 	readSlots = 6
 	// hotSlots is the most slots that change for each read of a shard whose old states are worth scarce memory.
@@ -20,8 +22,8 @@ const (
 
 // A demand compares a shard's reads with its writes. Its counts race, and need not be exact.
 type demand struct {
-	read   atomic.Bool  // a slot has been opened
-	unread atomic.Int64 // slots that have changed since the last was
+	unread atomic.Int64 // slots that have changed since one was last opened
+	credit atomic.Int64 // like lead, for checkSlots
 	lead   atomic.Int64 // from 0 to twice steadyLead
 	steady atomic.Bool
 	heat   atomic.Int64 // like lead, for hotSlots
@@ -30,9 +32,11 @@ type demand struct {
 
 // opened counts a reader's use of one leaf.
 func (d *demand) opened() {
-	if d.unread.Load() != 0 || !d.read.Load() {
+	if d.unread.Load() != 0 {
 		d.unread.Store(0)
-		d.read.Store(true)
+	}
+	if d.credit.Load() < 2*steadyLead {
+		d.credit.Add(checkSlots)
 	}
 	if d.lead.Load() < 2*steadyLead {
 		d.lead.Add(readSlots)
@@ -45,6 +49,7 @@ func (d *demand) opened() {
 // changed counts the slots of one batch.
 func (d *demand) changed(slots int) {
 	d.unread.Add(int64(slots))
+	d.credit.Store(max(0, d.credit.Load()-int64(slots)))
 	heat := max(0, d.heat.Load()-int64(slots))
 	d.heat.Store(heat)
 	d.hot.Store(heat >= steadyLead)
@@ -57,14 +62,15 @@ func (d *demand) changed(slots int) {
 }
 
 // hasEnded reports whether the leaves of a shard with so many slots have changed twice over without a read.
-func (d *demand) hasEnded(span int) bool { return d.unread.Load() > int64(max(2*span, pairingSlots)) }
+func (d *demand) hasEnded(span int) bool { return d.unread.Load() > int64(max(2*span, leastUnread)) }
 
 // WorthChecking reports whether a sealed state's terms should be checked with the rest of its
-// epoch. Otherwise its first reader pays for a pairing. A copy is worth it only after a recent read.
+// epoch. Otherwise its first reader pays for a pairing. A copy is worth it only while reads come more often than one in checkSlots changes,
+// as the few that a stalled primary sends astray do not.
 func (p *Prover) WorthChecking(seq uint64) bool {
 	all, d := *p.versions.Load(), &p.slice.demand
 	i, found := search(all, seq)
-	return found && !all[i].version.copied || d.read.Load() && d.unread.Load() < pairingSlots
+	return found && !all[i].version.copied || d.credit.Load() > checkSlots
 }
 
 // WorthPreparing reports whether a backup is read so steadily that it had better move terms of its

@@ -25,6 +25,9 @@ func (p *Prover) CachedPoints() (points []*Point) {
 	for _, e := range *p.versions.Load() {
 		v := e.version
 		add(v.upper)
+		if v.replaced != nil {
+			add(v.replaced.points)
+		}
 		if e.replaced != nil {
 			add(e.replaced.points)
 		}
@@ -136,6 +139,28 @@ func (p *Prover) Coarse() (seqs []uint64) {
 		}
 	}
 	return seqs
+}
+
+// Gathers reports whether the state after batch seq is sparse, and has every group gathered rightly.
+func (p *Prover) Gathers(seq uint64) bool {
+	all, c := *p.versions.Load(), p.slice.checker
+	i, found := search(all, seq)
+	if !found || all[i].version.replaced == nil {
+		return false
+	}
+	v, radix := all[i].version, c.lower[c.familyDepth()-1].radix
+	for group, total := range v.level(c, c.familyDepth()-1).u {
+		families := split(make([]Point, 2*min(radix, ceilDiv(v.span, c.familySlots())-group*radix)))
+		if !p.gatherGroup(v, group, families) || !addsUp(families.u, &total) {
+			return false
+		}
+	}
+	return true
+}
+
+// Drop takes one version from among the others.
+func (p *Prover) Drop(seq uint64) {
+	p.change(func(all []entry) []entry { return slices.DeleteFunc(all, func(e entry) bool { return e.seq == seq }) })
 }
 
 // Packed returns the seqs of those coarse versions that are packed.

@@ -101,6 +101,8 @@ type fitting struct {
 	ps     weighted
 	weight func() int64
 	slots  []uint32
+	// The points of a copy are as they were sent, and malformed says that one was off the curve.
+	copied, malformed bool
 	// Once the sums have run, each of parents must equal its total.
 	parents, totals []*Point
 }
@@ -133,7 +135,10 @@ func (e *equation) includeTerms(suspects []suspect) bool {
 
 func (f *fitting) include(s suspect) bool {
 	c, v := s.prover.slice.checker, s.version
-	f.includeUpper(c, v, s.known)
+	f.copied = v.copied
+	if f.includeUpper(c, v, s.known); f.malformed {
+		return false
+	}
 	if v.copied {
 		f.addUp(c, v) // A replica's own U's were made as these sums.
 	}
@@ -149,6 +154,7 @@ func (f *fitting) include(s suspect) bool {
 
 // put claims that a node of a level has the given terms.
 func (f *fitting) put(level, digit int, u, p *Point) {
+	f.malformed = f.malformed || f.copied && !onCurve(*u, *p)
 	r := f.weight()
 	f.us[level][digit].put(*u, r)
 	f.ps.put(*p, r)

@@ -52,13 +52,18 @@ func TestAWrongTermOfAnUncheckedBatchIsNeverServed(t *testing.T) {
 
 // Each lie stays in the copies that amend it, and nobody has any of them checked before a reader comes.
 func TestALieInAnUncheckedCopyIsNeverServed(t *testing.T) {
+	t.Run("another point", func(t *testing.T) { testLies(t, func(p *Point) { p.Double(p) }) })
+	t.Run("off the curve", func(t *testing.T) { testLies(t, func(p *Point) { p.Y.SetUint64(7) }) })
+}
+
+func testLies(t *testing.T, spoil func(*Point)) {
 	for place := 1; place < len(newPair(t, 50).write(0).Points); place++ {
 		p := newPair(t, 50)
 		var all []state
 		for i := range 7 {
 			c := p.write(49)
 			if i == 0 {
-				c.Points[place].Double(&c.Points[place])
+				spoil(&c.Points[place])
 			}
 			p.backup.Receive(&c)
 			p.backup.KeepCopy(p.seq, p.Data, i == 1)
@@ -116,8 +121,11 @@ func TestCopiesAreWorthCheckingWhileTheyAreRead(t *testing.T) {
 	if p.backup.Receive(&c); p.backup.WorthChecking(p.seq) || !p.primary.WorthChecking(p.seq) {
 		t.Error("before any read, want only the primary's terms to be worth checking")
 	}
-	if !p.ready(3) || !p.backup.WorthChecking(p.seq) {
-		t.Error("a copy is not worth checking after a read")
+	if !p.open(3) || p.backup.WorthChecking(p.seq) {
+		t.Error("a copy is worth checking after one stray read")
+	}
+	if !p.open(30) || !p.backup.WorthChecking(p.seq) {
+		t.Error("a copy is not worth checking after two reads")
 	}
 	p.follow(2000)
 	if p.backup.WorthChecking(p.seq) {

@@ -53,24 +53,21 @@ func (v *version) packed(c *Checker) *version {
 	return coarse
 }
 
-// unpack gives the families of a group their terms, and reports whether v had them.
-func (v *version) unpack(group int, families terms) bool {
-	if v.groups == nil {
-		return false
-	}
-	g := &v.groups[group]
+// unpack returns the terms of g, or none if they are damaged.
+func (g *packedGroup) unpack() terms {
 	points := make([]Point, len(g.points))
 	if g.checksum() != g.sum || !curve.Decompress(points, g.points) {
-		return false
+		return terms{}
 	}
-	copy(families.u, split(points).u)
-	copy(families.p, split(points).p)
-	return true
+	return split(points)
 }
 
 // upperBytes returns the memory that v's terms above the slots take.
 func (v *version) upperBytes() int {
 	bytes := len(v.upper) * pointBytes
+	if v.replaced != nil {
+		bytes += len(v.replaced.numbers) * replacedFamilyBytes
+	}
 	for i := range v.groups {
 		bytes += packedGroupBytes + len(v.groups[i].points)*len(curve.Compressed{})
 	}

@@ -298,7 +298,7 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	older := max(0, sealed-liveSealed)
 	for i := range all {
 		if all[i].isLive && (i < older || i >= sealed && i < len(all)-liveUnsealed) {
-			all[i] = p.thinned(all[i:])
+			all[i] = p.thinned(all[i:], i < older)
 		}
 	}
 	if p.budget.scarce.Load() {
@@ -325,11 +325,15 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	p.versions.Store(&all)
 }
 
-// thinned returns the first of all as a thin version, with the terms that the
+// thinned returns the first of all as a thin version, or if it is old as a sparse one, with the terms that the
 // next live one has replaced.
-func (p *Prover) thinned(all []entry) entry {
+func (p *Prover) thinned(all []entry, old bool) entry {
 	v := all[0].version
 	e := entryOf(v.thinned())
+	// The readers of a hot shard would gather the same terms again and again.
+	if i := slices.IndexFunc(all[1:], func(e entry) bool { return e.version.checked.Load() }); i >= 0 && old && v.checked.Load() && !p.slice.demand.hot.Load() {
+		e = entryOf(cmp.Or(v.sparse(p.slice.checker, all[1+i].version), e.version))
+	}
 	most := v.span
 	if p.budget.scarce.Load() && !p.slice.demand.hot.Load() {
 		most /= scarceReplacedSlots

@@ -92,6 +92,11 @@ func TestDeltasEqualRecomputation(t *testing.T) {
 // history prepares and seals n states, each of which changes two of the used slots.
 func history(t *testing.T, p *commitment.Prover, n, used int) []state {
 	t.Helper()
+	return historyOf(t, p, n, used, 2)
+}
+
+func historyOf(t *testing.T, p *commitment.Prover, n, used, dirty int) []state {
+	t.Helper()
 	random := newRandom(5)
 	values := filled(random, used)
 	var states []state
@@ -100,7 +105,7 @@ func history(t *testing.T, p *commitment.Prover, n, used int) []state {
 		t.Fatal(err)
 	}
 	for seq := range uint64(n) {
-		values = dirtied(random, values, 2, used)
+		values = dirtied(random, values, dirty, used)
 		states = append(states, state{seq, values, prepare(t, p, seq, values)})
 		p.Sealed(seq)
 	}
@@ -200,7 +205,7 @@ func TestProversStayWithinTheBudget(t *testing.T) {
 	const limit, oneState = 100 << 10, 16 << 10
 	setup, budget := committest.New(t, testShape), commitment.NewBudget(limit)
 	p := commitment.NewProver(setup.Slice(t, testShard), budget)
-	states := history(t, p, 100, 64)
+	states := historyOf(t, p, 100, 64, 20)
 	if got := budget.UsedBytes(); got > limit+oneState || got < limit/2 {
 		t.Errorf("%d bytes are in use, want about %d", got, limit)
 	}
@@ -458,7 +463,7 @@ func TestCombsChangeNoResultAndKeepToHalfTheBudget(t *testing.T) {
 		t.Errorf("combs take %d bytes of %d", got, limitBytes)
 	}
 	for seq := uint64(40); seq < 70; seq++ {
-		values = dirtied(random, values, 3, used)
+		values = dirtied(random, values, used/2, used)
 		prepare(t, p, seq, values)
 		p.Sealed(seq)
 	}
@@ -471,13 +476,13 @@ func TestCombsChangeNoResultAndKeepToHalfTheBudget(t *testing.T) {
 }
 
 func TestAStretchedBudgetKeepsVersionsAndNothingElse(t *testing.T) {
-	const limit, states = 100 << 10, 100
+	const limit, states = 64 << 10, 100
 	setup := committest.New(t, testShape)
 	held := func(limitBytes, extraBytes int64) (versions int, usedBytes int64) {
 		budget := commitment.NewBudget(limitBytes)
 		budget.Stretch(extraBytes)
 		p := commitment.NewProver(setup.Slice(t, testShard), budget)
-		history(t, p, states, 64)
+		historyOf(t, p, states, 64, 64)
 		live, thin := p.Held()
 		return len(live) + len(thin), budget.UsedBytes()
 	}

@@ -16,7 +16,7 @@ type Saved struct {
 // The caller must not change it.
 func (p *Prover) Save(seq uint64, data Point) (Saved, bool) {
 	c, v := p.slice.checker, p.lookUp(seq, data)
-	if v == nil || v.span <= leastSavedSlots || !v.hasGroups(c) {
+	if v == nil || v.span <= leastSavedSlots || !v.hasGroups(c) || !v.checked.Load() && !onCurve(v.upper[:v.coarsePoints(c)]...) {
 		return Saved{}, false
 	}
 	return Saved{uint32(v.span), v.upper[:v.coarsePoints(c)]}, true

@@ -19,11 +19,12 @@ type version struct {
 	seq  uint64
 	span int // no slot from here on was ever used
 	// upper holds each depth in turn, from 0, in the layout that split reads.
-	upper  []Point
-	groups []packedGroup // nil unless packed
-	live   *liveTerms    // nil if thin
-	made   atomic.Pointer[madeLeaves]
-	shares *shareCache // nil unless it is live or a recent copy
+	upper    []Point
+	groups   []packedGroup     // nil unless packed
+	replaced *replacedFamilies // nil unless sparse
+	live     *liveTerms        // nil if thin
+	made     atomic.Pointer[madeLeaves]
+	shares   *shareCache // nil unless it is live or a recent copy
 
 	sentReport []Point // the Report.Terms that came with a copy, unchecked
 

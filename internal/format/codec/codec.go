@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"reflect"
 	"slices"
 
@@ -266,6 +267,31 @@ func (c *C) Point(p *bn254.G1Affine) {
 		c.Fail("point is not on the curve")
 	}
 }
+
+// RawPoint walks a point as it lies in memory, which takes a tenth of the time. It
+// need not lie on the curve, so whoever computes with it must check that first.
+func (c *C) RawPoint(p *bn254.G1Affine) {
+	for _, x := range [...]*fp.Element{&p.X, &p.Y} {
+		if !c.decoding {
+			for _, word := range x {
+				c.buf = binary.LittleEndian.AppendUint64(c.buf, word)
+			}
+			continue
+		}
+		b := c.take(fp.Bytes)
+		var borrow uint64
+		for i := 0; i < len(x) && b != nil; i++ {
+			x[i] = binary.LittleEndian.Uint64(b[8*i:])
+			_, borrow = bits.Sub64(x[i], modulus[i], borrow)
+		}
+		if borrow == 0 {
+			c.Fail("coordinate out of range")
+		}
+	}
+}
+
+// modulus is that of the coordinates, the lowest word first.
+var modulus = [fp.Limbs]uint64{0x3c208c16d87cfd47, 0x97816a916871ca8d, 0xb85045b68181585d, 0x30644e72e131a029}
 
 func (c *C) coordinate(x *fp.Element) {
 	if !c.decoding {

@@ -38,6 +38,6 @@ func (t *ShardTerms) Walk(c *codec.C) {
 	codec.Uint(c, &t.Copy.Span)
 	c.Point(&t.Copy.Base)
 	codec.Each(c, &t.Copy.Places, codec.Uint[uint32])
-	codec.Each(c, &t.Copy.Points, (*codec.C).Point)
+	codec.Each(c, &t.Copy.Points, (*codec.C).RawPoint)
 	codec.Each(c, &t.Copy.Report, (*codec.C).Point)
 }

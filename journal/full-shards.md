@@ -1,0 +1,1 @@
+# The curve's work on full shards
