@@ -6,15 +6,17 @@
 # A CASE is a number of reads a second. It may end in :zipf, in :epochs (ten of them), in :crowd (200 clients), or in :kill, :slow or :primary, which
 # half-way through kill a cache, stop one for 80 ms in every 100, or kill the shard's primary. Each case has a shard of its own.
 # LOADER is the program that sends the loads, by default the same. The nodes have NODE_CORES from FIRST_CORE on, and the
-# sealers and the loads the next LOAD_CORES. LOGS names a file in which to keep the logs. It needs Linux, curl and jq.
+# sealers and the loads the next LOAD_CORES. With MEMBER_PERCENT, which is under 33, the hot shard's members have the first core to themselves,
+# and each runs only for that share of every 20 ms, as if other shards took the rest. CLIENTS send the hot load. LOGS names a file in which to keep the logs. It needs Linux, curl and jq.
 set -euo pipefail
 program=$(realpath "$1")
 shift
 : "${PORT:=7400}" "${NODES:=12}" "${FIRST_CORE:=0}" "${LOAD_CORES:=12}" "${SHARDS:=48}" "${RECORDS:=200000}" "${RATE:=10000}"
-: "${HOT_RECORDS:=366000}" "${DURATION_S:=16}" "${NODE_CORES:=$NODES}" "${MEMORY:=2GiB}" "${STEP_MS:=250}"
+: "${HOT_RECORDS:=366000}" "${DURATION_S:=16}" "${NODE_CORES:=$NODES}" "${MEMORY:=2GiB}" "${STEP_MS:=250}" "${CLIENTS:=1}"
 last_core=$((FIRST_CORE + NODE_CORES + LOAD_CORES - 1))
 load_cores=$((FIRST_CORE + NODE_CORES))-$last_core work=$(mktemp -d) nodes=()
 stop() {
+	[ -z "${throttler:-}" ] || kill "$throttler"
 	kill -CONT "${nodes[@]}" 2>/dev/null || true
 	kill "$dev" && { wait "$dev" || true; }
 	[ -z "${LOGS:-}" ] || find "$work/c" -maxdepth 2 -name '*log' -type f -exec cat {} + >"$LOGS"
@@ -30,7 +32,7 @@ until grep -qs '^ready' "$work/out"; do
 	kill -0 $dev
 	sleep 0.2
 done
-await_jobs() { for job in $(jobs -p); do [ "$job" = "$dev" ] || wait "$job"; done; }
+await_jobs() { for job in $(jobs -p); do [ "$job" = "$dev" ] || [ "$job" = "${throttler:-}" ] || wait "$job"; done; }
 pids() { jq -r ".[] | select(.role == \"$1\") | .pid" "$work/c/processes.json"; }
 mapfile -t nodes < <(pids node)
 for i in "${!nodes[@]}"; do taskset -apc $((FIRST_CORE + i % NODE_CORES)) "${nodes[i]}" >/dev/null; done
@@ -57,27 +59,52 @@ trouble() {
 	slow) for _ in $(seq $((DURATION_S * 4))); do kill -STOP "$victim" && sleep 0.08 && kill -CONT "$victim" && sleep 0.02; done ;;
 	esac
 }
+# throttle runs the members in turns, until it is ended.
+throttle() {
+	local members=() i run rest
+	for i in $(route | jq '.members[] - 1'); do members+=("${nodes[i]}"); done
+	for i in "${!nodes[@]}"; do taskset -apc "$((FIRST_CORE + 1))-$((FIRST_CORE + NODE_CORES - 1))" "${nodes[i]}" >/dev/null; done
+	for i in "${members[@]}" $BASHPID; do taskset -apc "$FIRST_CORE" "$i" >/dev/null; done
+	printf -v run 0.%04d $((2 * MEMBER_PERCENT))
+	printf -v rest 0.%04d $((200 - 6 * MEMBER_PERCENT))
+	trap 'kill -CONT "${members[@]}" 2>/dev/null; exit' TERM
+	sleep $((begin - 1 - $(date +%s)))
+	exec 3<> <(:)
+	while true; do
+		for i in "${members[@]}"; do
+			kill -CONT "$i" 2>/dev/null || true
+			read -rt "$run" -u 3 || kill -STOP "$i" 2>/dev/null || true
+		done
+		read -rt "$rest" -u 3 || true
+	done
+}
 
 round=0
 for case in "$@"; do
-	round=$((round + 1)) flags=() begin=$(($(date +%s) + 6)) supplied=$(total cache_supplied_bytes_total) fetched=$(total cache_fetched_bytes_total)
+	round=$((round + 1)) flags=(--publishers "$CLIENTS") supplied=$(total cache_supplied_bytes_total) fetched=$(total cache_fetched_bytes_total)
+	begin=$(($(date +%s) + 8))
 	case ${case#*:} in
-	zipf) flags=(--zipf) ;;
-	epochs) flags=(--epochs 10) ;;
+	zipf) flags+=(--zipf) ;;
+	epochs) flags+=(--epochs 10) ;;
 	crowd) flags=(--publishers 200) ;;
 	kill | slow | primary) trouble "${case#*:}" & ;;
 	esac
+	if [ -n "${MEMBER_PERCENT:-}" ]; then
+		throttle &
+		throttler=$!
+	fi
 	"${steady[@]}" --round $round --rate "$RATE" --start-at $((begin - 2)) --duration $((DURATION_S + 2))s --interval 2s >"$work/steady" &
 	hot --round 1 --rate "${case%:*}" --start-at $begin --duration "${DURATION_S}s" --interval "${STEP_MS}ms" "${flags[@]}" >"$work/hot"
 	caches=$(route | jq '.mirrors | length')
 	await_jobs
+	[ -z "${throttler:-}" ] || { kill "$throttler" && wait "$throttler" && throttler=; } || throttler=
 	jq -cs --arg case "$case" --slurpfile steady "$work/steady" --argjson caches "$caches" --argjson step "$STEP_MS" --argjson steps $((1000 * DURATION_S / STEP_MS)) \
 		--argjson supplied $(($(total cache_supplied_bytes_total) - supplied)) --argjson fetched $(($(total cache_fetched_bytes_total) - fetched)) '
 		(.[:-1][:$steps] | map(if .reads_per_s == 0 then 100 else .late_reads_percent end)) as $late |
 		{$case, $caches, within_after_ms: (([range($steps) | select($late[.:. + 1000 / $step] | max <= 1)][0] // $steps) * $step),
 			first_thousands: (.[:2000 / $step] | map(.reads_per_s / 1000 | round) | join(" ")),
 			late_percent: ($late | map(round) | join(" "))} +
-		(last | {worst_2s_read_p99_ms, refused, ack_p99_ms, server_cpu_s, wrong_answers: (.wrong_answers + $steady[-1].wrong_answers)}) +
+		(last | {worst_2s_read_p99_ms, refused, refused_reads, ack_p99_ms, server_cpu_s, wrong_answers: (.wrong_answers + $steady[-1].wrong_answers)}) +
 		{others: ($steady[:-1] | {late_acks_percent: map(.late_acks_percent) | max, late_reads_percent: map(.late_reads_percent) | max}),
 			supplied_mb: ($supplied / 1e6), fetched_mb: ($fetched / 1e6)} | (.. | numbers) |= (. * 10 | round / 10)' "$work/hot"
 done

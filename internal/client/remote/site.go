@@ -83,3 +83,8 @@ func (s *site) guess(at time.Duration) (least, most time.Duration) {
 	}
 	return least, cmp.Or(least, farMargin)
 }
+
+// InSiteOf reports whether the map has n and another node in one site.
+func (n *Node) InSiteOf(other *Node) bool {
+	return n == other || n.way.site.Load() != nil && n.way.site.Load() == other.way.site.Load()
+}

@@ -46,16 +46,21 @@ type roster struct {
 	// wide says that only caches serve. Each then has so few pages that it can fetch its neighbours' too. One that
 	// fails keeps its place, so that only its own keys move, half of them to each side.
 	wide bool
+	// fences cut the keys for the caches. If they are nil, the sample does.
+	fences fences
 	// warmAt is when the caches that serve will have fetched their pages.
 	warmAt int64
 }
 
-// strips returns in how many parts of equal load the keys are cut.
-func (r *roster) strips() int {
-	if r.shares != nil {
-		return memberStrips
+// stripOf returns key's place among the parts of equal load in which the keys are cut. A cache has two.
+func (r *roster) stripOf(key []byte) int {
+	switch {
+	case r.shares != nil:
+		return r.of.spreadOf().home(key, memberStrips)
+	case r.fences != nil:
+		return r.fences.part(key, 2*len(r.serving))
 	}
-	return 2 * len(r.serving)
+	return r.of.spreadOf().home(key, 2*len(r.serving))
 }
 
 // home returns which of the serving holders gets a strip.
@@ -92,6 +97,16 @@ func (r *roster) able(strip int) (first, second *remote.Node) {
 		return first, first
 	}
 	return r.nearby(strip, 0), r.nearby(strip, 1)
+}
+
+// nearer returns a cache within reach of a strip that may take the reads of one that is far, or nil.
+func (r *roster) nearer(strip int, than *remote.Node, at int64) *remote.Node {
+	for i := 0; i < reach && r.wide && !r.cold(at) && slices.Contains(r.far, than); i++ {
+		if n := r.nearby(strip, i); !failed(n) && !slices.Contains(r.far, n) && r.keepsUp(n, at) {
+			return n
+		}
+	}
+	return nil
 }
 
 // strays reports whether single reads may leave a serving holder that lags. A few stray reads have a holder
@@ -138,10 +153,11 @@ func (r *Route) rosterAt(at int64) *roster {
 			fresh.members = append(fresh.members, n)
 		}
 	}
-	caches := fresh.serving[members:]
-	if len(caches) >= sparingCaches*r.members {
-		fresh.serving = slices.DeleteFunc(slices.Clone(r.Holders[r.members:]), func(n *remote.Node) bool { return slices.Contains(fresh.far, n) })
-		fresh.wide = true
+	// A busy cache seems far, or silent. If that moved the others' keys, they would all fetch more and become busy too.
+	near, caches := sorted[:len(sorted)-len(fresh.far)], fresh.serving[members:]
+	inNearSites := slices.DeleteFunc(slices.Clone(r.Holders[r.members:]), func(n *remote.Node) bool { return !slices.ContainsFunc(near, n.InSiteOf) })
+	if fresh.wide = len(inNearSites)-len(fresh.copying) >= max(1, sparingCaches*r.members); fresh.wide {
+		fresh.serving, caches = inNearSites, inNearSites
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.Holders[:max(1, r.members)]
@@ -154,6 +170,8 @@ func (r *Route) rosterAt(at int64) *roster {
 			*fresh.shares, fresh.lagged = *old.shares, old.lagged
 		}
 		fresh.lagged = fresh.shares.follow(fresh.serving, time.Duration(at), fresh.lagged)
+	} else if f := r.strips.fences.Load(); f != nil && f.suit(r.spreadOf().latest(), len(fresh.serving)) {
+		fresh.fences = *f
 	}
 	r.roster.Store(fresh)
 	return fresh
@@ -178,7 +196,8 @@ func (h *History) countRead(at int64, cached bool) bool {
 // sharedOrder is readOrder for a shard that is hot or has caches.
 func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	roster := r.rosterAt(at)
-	strip := r.spreadOf().place(key, roster.strips())
+	strip := roster.stripOf(key)
+	r.spreadOf().count(key)
 	order := make([]*remote.Node, 0, 1+reach+r.members)
 	if len(roster.copying) > 0 {
 		if n := roster.copying[rand.N(len(roster.copying))]; n.Copying() && n.MayAsk(at) {
@@ -186,6 +205,9 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 		}
 	}
 	first, second := roster.able(strip)
+	if n := roster.nearer(strip, first, at); n != nil {
+		first, second = n, first
+	}
 	// Fixed shares would hold every holder to the pace of the slowest.
 	lags := first.Lags(second, 2) || roster.wide && first.SilentFor(time.Duration(at)) > longStall
 	if (lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second)) && roster.keepsUp(second, at) {
@@ -202,7 +224,9 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	for i := 2; i < min(reach, len(roster.serving)); i++ {
 		order = append(order, roster.nearby(strip, i))
 	}
-	if n := r.sooner(first, roster.far, time.Duration(at)); n != nil && order[0] == first {
+	if roster.wide {
+		return order
+	} else if n := r.sooner(first, roster.far, time.Duration(at)); n != nil && order[0] == first {
 		return slices.Insert(order, 0, n)
 	}
 	return order
@@ -217,7 +241,7 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 		return nil
 	}
 	roster := r.rosterAt(at)
-	strip, holders := r.spreadOf().home(key, roster.strips()), min(reach, len(roster.serving))
+	strip, holders := roster.stripOf(key), min(reach, len(roster.serving))
 	first, second := roster.able(strip)
 	if !roster.strays(roster.home(strip), at) {
 		holders = 1

@@ -77,6 +77,7 @@ func (r *Router) install(base *Table, changes *wire.Map, from *remote.Node, d *r
 		if route.History == nil {
 			route.History = new(History)
 			route.floor.all.Store(r.highest.Load())
+			route.inheritStrips(was)
 		}
 		route.floor.tellKeysApart(r.keyFloorsOf(route))
 	}

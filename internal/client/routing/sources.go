@@ -196,8 +196,9 @@ func (r *Router) Holders(key []byte, epoch httpwire.Optional, round int) []*remo
 	if t == nil || r.asker.BehindFront() {
 		return r.AnyNodes()
 	}
-	order := t.Find(key).readOrder(key, epoch, r.asker.KeyPace)
-	if round == 0 && len(order) > 0 {
+	route := t.Find(key)
+	order := route.readOrder(key, epoch, r.asker.KeyPace)
+	if r.wantStrips(route, key); round == 0 && len(order) > 0 {
 		return order
 	}
 	if r.Refresh(); round > 1 {

@@ -33,16 +33,24 @@ type spread struct {
 	last, next [][]byte
 }
 
-// place returns which of n holders is to be asked about key.
-func (s *spread) place(key []byte, n int) int {
-	home := s.home(key, n)
+// count notes a read.
+func (s *spread) count(key []byte) {
 	if sample := s.inUse.Load(); sample == nil || len(*sample) < sampleKeys || rand.N(sampleGap) == 0 {
 		s.note(key)
 	}
-	return home
 }
 
-// home is place for a read that has been counted already.
+// latest returns the last sample, or what there is of the first.
+func (s *spread) latest() [][]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.last == nil {
+		return slices.Clone(s.next)
+	}
+	return s.last
+}
+
+// home returns which of n holders is to be asked about key.
 func (s *spread) home(key []byte, n int) int {
 	sample := s.inUse.Load()
 	if sample == nil {

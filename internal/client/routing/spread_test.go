@@ -7,6 +7,11 @@ import (
 	"testing"
 )
 
+func place(s *spread, key []byte, n int) int {
+	defer s.count(key)
+	return s.home(key, n)
+}
+
 func TestSpreadIsEven(t *testing.T) {
 	const holders, reads = 3, 60_000
 	for name, number := range map[string]func(i int) int{
@@ -19,7 +24,7 @@ func TestSpreadIsEven(t *testing.T) {
 		var s spread
 		counts := make([]int, holders)
 		for i := range reads {
-			if holder := s.place(fmt.Appendf(nil, "%08x", number(i)), holders); i >= reads/2 {
+			if holder := place(&s, fmt.Appendf(nil, "%08x", number(i)), holders); i >= reads/2 {
 				counts[holder]++
 			}
 		}
@@ -33,7 +38,7 @@ func TestSpreadKeepsAKeyWithOneHolder(t *testing.T) {
 	var s spread
 	for i := range 30_000 {
 		number := rand.N(900)
-		got := s.place(fmt.Appendf(nil, "%03d", number), 3)
+		got := place(&s, fmt.Appendf(nil, "%03d", number), 3)
 		if middle := number%300 >= 100 && number%300 < 200; i > 2*sampleKeys && middle && got != number/300 {
 			t.Fatalf("read %d: key %d went to holder %d, want %d", i, number, got, number/300)
 		}

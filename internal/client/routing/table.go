@@ -76,6 +76,7 @@ type History struct {
 	windowEnd, reads, hotUntil atomic.Int64
 	spread                     atomic.Pointer[spread] // nil unless it is hot
 	roster                     atomic.Pointer[roster]
+	strips                     strips
 	trouble
 }
 

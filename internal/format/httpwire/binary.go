@@ -122,6 +122,17 @@ func (m *Map) Walk(c *codec.C) {
 	m.Map.Walk(c)
 }
 
+// Strips cut a shard into parts of about as many pages each.
+type Strips struct{ Starts [][]byte }
+
+// Walk implements codec.Walker.
+func (s *Strips) Walk(c *codec.C) {
+	c.Version(Version)
+	if codec.Each(c, &s.Starts, (*codec.C).Bytes); len(s.Starts) > wire.MaxStrips {
+		c.Fail("there are too many strips")
+	}
+}
+
 // A ShardCommitment is a shard's deed and data commitment at one epoch.
 type ShardCommitment struct {
 	Shard  uint32

@@ -27,6 +27,7 @@ const (
 	PathConsistency = "/v1/consistency"  // Consistency, ConsistencyJSON
 	PathRegistryKey = "/v1/registry-key" // the bytes of a verify.RegistryKey, RegistryKeyJSON
 	PathMap         = "/v1/map"          // Map, MapJSON
+	PathStrips      = "/v1/strips"       // Strips, StripsJSON
 	PathCommitments = "/v1/commitments"  // Commitments, CommitmentsJSON
 	PathShard       = "/v1/shard"        // Answer with a shard proof, ShardJSON
 	PathChanges     = "/v1/changes"      // Answer with a proof of changes, ShardJSON

@@ -104,6 +104,11 @@ type RouteJSON struct {
 	Caches  []wire.Peer `json:"mirrors,omitempty"` // The API keeps their earlier name.
 }
 
+// StripsJSON is Strips.
+type StripsJSON struct {
+	Starts []Hex `json:"starts_hex"`
+}
+
 // MapJSON is a Map.
 type MapJSON struct {
 	Version uint64      `json:"version"`

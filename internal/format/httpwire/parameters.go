@@ -32,6 +32,7 @@ var (
 		PathConsistency: reading("old_size", "new_size"),
 		PathRegistryKey: reading(),
 		PathMap:         reading("since"),
+		PathStrips:      reading("key"),
 		PathCommitments: withHead(),
 		PathShard:       withHead("shard"),
 		PathChanges:     withHead("shard", "since"),

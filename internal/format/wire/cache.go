@@ -45,6 +45,9 @@ const (
 	WantsStrips                 // keys that cut the shard that holds Keys.Lo into even strips
 )
 
+// MaxStrips is in how many a shard is cut at most.
+const MaxStrips = 256
+
 // A PageWant is one question of a cache.
 type PageWant struct {
 	Kind  WantKind
@@ -103,6 +106,8 @@ func (p *ProvenPage) Walk(c *codec.C) {
 type Supply struct {
 	// Refused says that asking the sender again is of no use. Otherwise what is missing may come soon.
 	Refused bool
+	// Coming says that the sender, or the member that it has asked, is at work, and has only not got to this yet.
+	Coming bool
 	// Based says that, within the want's Held, the Pages have only the records that differ from its Base.
 	Based  bool
 	Pages  []ProvenPage
@@ -113,6 +118,7 @@ type Supply struct {
 // Walk implements codec.Walker.
 func (s *Supply) Walk(c *codec.C) {
 	c.Bool(&s.Refused)
+	c.Bool(&s.Coming)
 	c.Bool(&s.Based)
 	codec.List(c, &s.Pages)
 	c.Bytes(&s.Value)

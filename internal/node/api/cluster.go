@@ -39,6 +39,23 @@ func (s *Server) shardMap(x *exchange) error {
 	return x.sendJSON(http.StatusOK, reply)
 }
 
+func (s *Server) strips(x *exchange) error {
+	if len(x.q.Key) == 0 {
+		return errNoKey
+	}
+	starts, err := s.cfg.Reads.Strips(x.q.Key)
+	if err != nil {
+		return err
+	} else if x.q.Binary {
+		return x.sendBinary(&httpwire.Strips{Starts: starts})
+	}
+	reply := httpwire.StripsJSON{Starts: make([]httpwire.Hex, len(starts))}
+	for i := range starts {
+		reply.Starts[i] = starts[i]
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}
+
 func (s *Server) status(x *exchange) error {
 	status, err := s.cfg.Reads.Status()
 	if err != nil {

@@ -124,6 +124,7 @@ func New(cfg Config) *Server {
 	s.keyRoute.change = s.writeOne
 	s.addRoutes(map[string]*route{
 		httpwire.PathMap:      {get: inTurn(s.shardMap), line: line.New(routeTurns)},
+		httpwire.PathStrips:   {get: s.strips},
 		httpwire.PathStatus:   {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
 		httpwire.PathStats:    {get: s.stats, jsonOnly: true},
 		httpwire.PathWrites:   {post: s.writeBatch},

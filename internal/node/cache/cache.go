@@ -58,6 +58,7 @@ type Cache struct {
 	inboxMu   sync.Mutex
 	inbox     []*waiter
 	waiters   atomic.Int64
+	behindAt  atomic.Int64 // see Behind
 
 	epoch     uint64   // the newest
 	states    []*state // oldest first
@@ -66,7 +67,9 @@ type Cache struct {
 	full      bool
 
 	queue     []*need // that nobody has been asked for
-	asks      []*ask
+	asks      []*ask  // that await their replies
+	open      []*ask  // those, and the ones whose replies are being checked
+	lapsed    []*ask  // whose replies nothing waits for any more
 	unchecked []*reply
 	checking  int // jobs
 	sources   map[wire.Peer]*source
@@ -76,7 +79,8 @@ type Cache struct {
 
 	held      []*heldWant
 	supplying int
-	told      []Replica // the states of this node's shards that it has told caches of
+	desks     [lanes]desk
+	told      toldStates // Jobs share it, so it is replaced and never changed.
 }
 
 type counters struct{ fetchedPages, fetchedBytes, suppliedPages, suppliedBytes, lies atomic.Uint64 }
@@ -94,6 +98,7 @@ type Counts struct {
 func New(cfg Config) *Cache {
 	c := &Cache{cfg: cfg, env: cfg.Env, sources: map[wire.Peer]*source{}, due: never}
 	c.table.Store(new([]*Shard))
+	c.behindAt.Store(int64(never))
 	c.byKey.Store(&map[stateKey]*state{})
 	return c
 }
@@ -175,7 +180,7 @@ func (c *Cache) shardFor(state *wire.ShardState) *Shard {
 	case old.Shard == s.Shard && bytes.Equal(old.Hi, s.Hi):
 		s.Reads, s.following = old.Reads, old.following
 		if !slices.Equal(old.Caches, s.Caches) {
-			s.staleFences, s.missedStrips = true, 0
+			s.staleFences, s.missedStrips, s.filled = true, 0, false
 		}
 	default:
 		if s.latest = old.latest; old.fences != nil {
@@ -192,12 +197,14 @@ func (c *Cache) sealed(s *Shard, state *wire.ShardState, epoch uint64) {
 		s.upcoming = nil
 	}
 	if cut != s.latest {
-		before := s.previous
-		s.previous, s.latest = s.latest, cut
-		c.follow(s, cut, s.previous.list())
-		if before != nil { // The last cut may not have had all its pages yet.
-			c.follow(s, cut, before.list())
+		if s.latest != nil {
+			s.earlier = slices.Insert(s.earlier[:min(len(s.earlier), earlierCuts-1)], 0, s.latest)
 		}
+		s.latest = cut
+		for _, old := range s.earlier { // The last cut may not have had all its pages yet.
+			c.follow(s, cut, old.list())
+		}
+		c.fill(s)
 	}
 	c.needStrips(s)
 }
@@ -238,6 +245,9 @@ func (c *Cache) onUpcoming(from wire.Peer, m *wire.Upcoming) {
 	}
 }
 
+// earlierCuts is for how many cuts a page that has not come is still followed. After that it takes a reader.
+const earlierCuts = 3
+
 // maxFollowedPages is how many pages one need follows. They take a few milliseconds at each end.
 const maxFollowedPages = 128
 
@@ -247,7 +257,7 @@ func (c *Cache) follow(s *Shard, to *state, pages pageList) {
 	count, since := 0, c.ago(followedEpochs)
 	end := func() {
 		if count > 0 {
-			c.needRange(to, wire.KeyRange{Lo: page.MaxKey(keys.Lo, s.Lo), Hi: page.MinBound(keys.Hi, s.Hi)}, false)
+			c.needRange(to, wire.KeyRange{Lo: page.MaxKey(keys.Lo, s.Lo), Hi: page.MinBound(keys.Hi, s.Hi)}, false).early = true
 		}
 		count = 0
 	}

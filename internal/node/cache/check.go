@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -174,6 +175,7 @@ func (c *Cache) take(r *reply) error {
 	if len(states) > 0 && a.lane != oldLane {
 		c.usual += (now - a.sentAt - c.usual) / usualReplies
 	}
+	working := c.noteWork(r, now)
 	for i, n := range a.needs {
 		if lo := n.keys.Lo; n.ended {
 			continue
@@ -181,9 +183,14 @@ func (c *Cache) take(r *reply) error {
 			c.end(n, true)
 		} else if !slices.Equal(lo, n.keys.Lo) {
 			n.began, n.since = now, now
-			c.hurry(n)
+			c.releaseServed(n)
 		} else if len(entries[i]) == 0 && n.asked == a {
-			n.retryAt = a.sentAt + retryGap
+			if n.retryAt = a.sentAt + retryGap; working && r.supplies[i].Coming {
+				n.since = now
+			}
+			if r.supplies[i].Refused && !a.member {
+				n.refusals++
+			}
 		}
 	}
 	if s := c.ShardOf(a.needs[0].keys.Lo); a.member && s != nil && a.needs[0].state == s.latest &&
@@ -197,8 +204,22 @@ func (c *Cache) take(r *reply) error {
 	return nil
 }
 
-// tiresOf reports whether a need leaves a source that has had nothing for it yet. It never leaves a home's deputy
-// for that. The members are then probably overrun, and all the caches would turn to them at once.
+// noteWork reports whether a reply shows its source to be at work for this cache.
+func (c *Cache) noteWork(r *reply, now time.Duration) bool {
+	src := c.source(r.to)
+	if now > src.emptyAt+needLife || slices.ContainsFunc(r.supplies, func(s wire.Supply) bool { return len(s.Pages)+len(s.Value)+len(s.Fences) > 0 }) {
+		src.emptyFrom = now
+	}
+	src.emptyAt = now
+	working := now < src.emptyFrom+comingPatience && slices.ContainsFunc(r.supplies, func(s wire.Supply) bool { return s.Coming || len(s.Pages) > 0 })
+	if working {
+		src.workingUntil = now + c.stretched(emptyPatience)
+	}
+	return working
+}
+
+// tiresOf reports whether a need leaves a source that has had nothing for it, and has nothing coming. It never leaves a home's
+// deputy for that. The members are then probably at fault, and each further home would only add to their work.
 func (c *Cache) tiresOf(a *ask, n *need) bool {
 	s, now := c.ShardOf(n.keys.Lo), c.env.Now()
 	if s == nil || a.lane == oldLane || now < n.since+c.stretched(emptyPatience) {
@@ -225,7 +246,7 @@ func (c *Cache) install(s *state, entries []*entry) {
 	}
 	c.heldBytes.Store(c.usedBytes)
 	for _, sh := range c.shards() {
-		if s == sh.previous {
+		if slices.Contains(sh.earlier, s) {
 			c.follow(sh, sh.latest, pageList(nil).with(entries))
 		} else if s == sh.latest && sh.upcoming != nil {
 			c.follow(sh, sh.upcoming, pageList(nil).with(entries))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -17,12 +18,16 @@ const (
 	askWeight, wholeWeight, followWeight = 128, 64, 64
 	// A cache answers within holdTime, if only to say that it has nothing yet. A member may be overrun.
 	cachePatience, memberPatience = 2 * holdTime, time.Second
-	// The reply to a request is taken for askLife.
-	askLife = 3 * time.Second
+	// A request is taken for lost after askLife. Its reply is still used until lapsedLife, since the work has been done.
+	askLife, lapsedLife = 3 * time.Second, 30 * time.Second
+	// A need that maxRefusals homes have refused is given up, since they have asked the members.
+	maxRefusals = 2
 	// A silent source is asked for a sign of life once in probeGap. One that has lied is asked last for liarShun.
 	probeGap, liarShun = 500 * time.Millisecond, time.Minute
 	// A source that goes on having nothing for emptyPatience is left, and if it is a home, for homeRest.
 	emptyPatience, homeRest = 600 * time.Millisecond, 2 * time.Second
+	// Its word that pages are coming is taken for comingPatience.
+	comingPatience = 5 * time.Second
 	// A source that has refused the newest cut, as a member does while it recovers, is not asked for refusalRest.
 	refusalRest = 100 * time.Millisecond
 	// No source is left before slowFactor times the usual time to a useful reply, in which each counts for one part in usualReplies.
@@ -66,6 +71,9 @@ type source struct {
 	liarUntil    time.Duration
 	refusesUntil time.Duration
 	restUntil    time.Duration // its deputy is asked until then
+	// Its replies have had nothing from emptyFrom to emptyAt.
+	emptyFrom, emptyAt time.Duration
+	workingUntil       time.Duration // it counts as being at work for this cache until then
 }
 
 // An ask is a request that has not been answered.
@@ -79,7 +87,11 @@ type ask struct {
 	member  bool
 	sentAt  time.Duration
 	dueAt   time.Duration // never once it is overdue
+	lostAt  time.Duration
+	ended   bool // it no longer counts against its lane
 }
+
+func (a *ask) awaited() bool { return a != nil && !a.ended && a.dueAt != never }
 
 // patience returns for how long a's source may answer nothing at all.
 func (c *Cache) patience(a *ask) time.Duration {
@@ -120,7 +132,7 @@ func (c *Cache) PeerDown(p wire.Peer) {
 	}
 	for _, a := range c.asks {
 		if a.to == p {
-			a.sentAt, a.dueAt = c.env.Now()-askLife, 0
+			a.lostAt, a.dueAt = 0, 0
 		}
 	}
 	c.source(p).silent = true
@@ -132,19 +144,21 @@ func (c *Cache) pass() {
 	now := c.env.Now()
 	c.due = never
 	c.asks = slices.DeleteFunc(c.asks, func(a *ask) bool {
-		if a.dueAt != never && now >= min(a.dueAt, a.sentAt+askLife) {
+		if a.dueAt != never && now >= min(a.dueAt, a.lostAt) {
 			c.source(a.to).silent, a.dueAt = c.source(a.to).silent || a.lane != oldLane, never
 			c.requeue(a, func(int) bool { return true })
 		}
-		if now >= a.sentAt+askLife {
+		if now >= a.lostAt {
 			c.forget(a)
+			c.lapsed = append(c.lapsed, a)
 		}
-		return now >= a.sentAt+askLife
+		return a.ended
 	})
+	c.lapsed = slices.DeleteFunc(c.lapsed, func(a *ask) bool { return now >= a.sentAt+lapsedLife || len(c.shards()) == 0 })
 	c.reviewHeld()
 	c.askAll(now)
 	for _, a := range c.asks {
-		c.due = min(c.due, a.dueAt, a.sentAt+askLife)
+		c.due = min(c.due, a.dueAt, a.lostAt)
 	}
 	if len(c.shards())+len(c.asks)+c.checking == 0 {
 		clear(c.sources)
@@ -152,7 +166,10 @@ func (c *Cache) pass() {
 }
 
 func (c *Cache) forget(a *ask) {
-	c.source(a.to).asks[a.lane]--
+	if !a.ended {
+		a.ended, c.open = true, slices.DeleteFunc(c.open, func(other *ask) bool { return other == a })
+		c.source(a.to).asks[a.lane]--
+	}
 }
 
 // requeue has the needs that still wait for a asked for again, and of another source if this one has failed them.
@@ -186,11 +203,14 @@ func (c *Cache) askAll(now time.Duration) {
 		case n.ended:
 		case c.met(n):
 			c.end(n, true)
-		case s == nil || now >= n.began+needLife || c.find(&n.state.name) != n.state, s.fences == nil && s.stripsNeed.ended:
+		case s == nil || now >= n.began+needLife || c.find(&n.state.name) != n.state, n.early && !s.heads(n.state):
+			c.end(n, false)
+		case s.fences == nil && s.stripsNeed.ended:
+			n.refused = s.stripsNeed.refused
 			c.end(n, false)
 		case now < n.retryAt:
 			waiting, c.due = append(waiting, n), min(c.due, n.retryAt)
-		case s.fences == nil && n.kind != wire.WantsStrips:
+		case s.fences == nil && n.kind != wire.WantsStrips, c.onItsWay(n):
 			waiting, c.due = append(waiting, n), min(c.due, n.began+needLife)
 		case n.seen != nil && slices.Contains(full, n.line) || !c.draft(s, n, &drafts, now):
 			if n.seen = n.state.pages.Load(); !slices.Contains(full, n.line) {
@@ -204,6 +224,24 @@ func (c *Cache) askAll(now time.Duration) {
 		c.env.Send(a.to, &a.message)
 	}
 	c.asks = append(c.asks, drafts...)
+}
+
+// onItsWay reports whether some of a need's pages have been asked for already, in whichever state. The need
+// waits for them and builds on them, so a slow source is never asked for one page twice.
+func (c *Cache) onItsWay(n *need) bool {
+	if n.kind != wire.WantsPages || n.behind.awaited() {
+		return n.behind != nil
+	}
+	n.behind = nil
+	for _, a := range c.open {
+		if a.awaited() && a.lane != oldLane && slices.ContainsFunc(a.message.Wants, func(w wire.PageWant) bool {
+			return w.Kind == wire.WantsPages && w.Keys.Overlaps(n.keys.Lo, n.keys.Hi) && (w.Base == nil || w.State.Data == n.state.name.Data)
+		}) {
+			n.behind = a
+			break
+		}
+	}
+	return n.behind != nil
 }
 
 // choices returns the sources among which the first with room gets a need, and whether those are members.
@@ -242,14 +280,15 @@ func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool
 		var base *state
 		if base, pages = c.baseFor(n.state, n.keys); base != nil {
 			want.Base, want.Held = new(base.name), wire.KeyRange{Lo: pages[0].Lo, Hi: pages[len(pages)-1].Hi}
-			weight = min(len(pages), followWeight)
+			want.Keys.Hi, weight = page.MinBound(want.Keys.Hi, want.Held.Hi), min(len(pages), followWeight)
 		} else if weight = wholeWeight; n.named != nil {
 			weight = wholeWeight / 16
 		}
 	}
 	n.whole = n.kind == wire.WantsPages && want.Base == nil
 	peers, members := c.choices(s, n, now)
-	if len(peers) == 0 {
+	if len(peers) == 0 || n.refusals >= maxRefusals {
+		n.refused = true
 		c.end(n, false)
 		return true
 	}
@@ -286,8 +325,9 @@ func (c *Cache) newAsk(to wire.Peer, member bool, in lane, now time.Duration) *a
 	}
 	c.lastID++
 	a := &ask{to: to, message: wire.WantPages{ID: c.lastID}, lane: in, member: member, sentAt: now}
-	a.dueAt = now + c.patience(a)
+	a.dueAt, a.lostAt = now+c.patience(a), now+max(askLife, slowFactor/2*c.usual)
 	c.source(to).asks[in]++
+	c.open = append(c.open, a)
 	return a
 }
 
@@ -301,9 +341,11 @@ func (c *Cache) onSupplied(from wire.Peer, m *wire.SuppliedPages) {
 			a.dueAt = c.env.Now() + c.patience(a)
 		}
 	}
-	if i := slices.IndexFunc(c.asks, func(a *ask) bool { return a.to == from && a.message.ID == m.ID }); i >= 0 {
-		c.unchecked = append(c.unchecked, &reply{ask: c.asks[i], supplies: m.Supplies})
-		c.asks = slices.Delete(c.asks, i, i+1)
-		c.startCheck()
+	for _, asks := range [...]*[]*ask{&c.asks, &c.lapsed} {
+		if i := slices.IndexFunc(*asks, func(a *ask) bool { return a.to == from && a.message.ID == m.ID }); i >= 0 {
+			c.unchecked = append(c.unchecked, &reply{ask: (*asks)[i], supplies: m.Supplies})
+			*asks = slices.Delete(*asks, i, i+1)
+			c.startCheck()
+		}
 	}
 }

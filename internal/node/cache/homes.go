@@ -17,14 +17,14 @@ import (
 // a cache's pages are its own or a neighbour's. Caches that disagree on any of this only cause more copies.
 
 const (
-	maxStrips = 256
+	maxStrips = wire.MaxStrips
 	// maxHomes is the members' fan-out.
 	maxHomes = 16
 	// All caches ask for the strips again at each multiple of stripEpochs.
 	stripEpochs = 64
 )
 
-// A Shard is one that lists this node as a cache. Readers may use only its exported fields, and change only the count.
+// A Shard is one that lists this node as a cache. Readers may use only what it exports, and change only the count.
 type Shard struct {
 	wire.Route
 	Reads *atomic.Uint64 // since the read path last took them
@@ -34,15 +34,21 @@ type Shard struct {
 
 // following is what the loop knows of a cached shard. It outlasts a change of its route.
 type following struct {
-	latest, previous *state // the cuts of the newest epoch, and of the last in which it was different
-	upcoming         *state // nil unless the primary has told of one since
-	fences           [][]byte
-	missedStrips     int
-	stripsNeed       *need
-	staleFences      bool
+	latest       *state   // the cut of the newest epoch
+	earlier      []*state // a few before that, the newest first
+	upcoming     *state   // nil unless the primary has told of one since
+	fences       [][]byte
+	shown        atomic.Pointer[[][]byte] // the same, for readers
+	missedStrips int
+	filled       bool // it has had all the strips that it owns
+	stripsNeed   *need
+	staleFences  bool
 }
 
 func (s *Shard) keys() wire.KeyRange { return wire.KeyRange{Lo: s.Lo, Hi: s.Hi} }
+
+// heads reports whether a state is the newest, sealed or not.
+func (s *Shard) heads(st *state) bool { return st == s.latest || st == s.upcoming }
 
 func (s *Shard) homes() int { return min(maxHomes, len(s.Caches)) }
 
@@ -87,17 +93,31 @@ func (s *Shard) setFences(fences [][]byte) bool {
 	inside := slices.DeleteFunc(slices.Clone(fences), func(f []byte) bool { return bytes.Compare(f, s.Lo) <= 0 || !page.Below(f, s.Hi) })
 	s.fences = append([][]byte{s.Lo}, slices.CompactFunc(inside, bytes.Equal)...)
 	s.fences = s.fences[:min(len(s.fences), maxStrips)]
+	s.shown.Store(new(s.fences))
 	return true
 }
 
+// Strips returns the keys at which the shard's strips start, or nil if they have not come.
+func (s *Shard) Strips() [][]byte {
+	if fences := s.shown.Load(); fences != nil {
+		return *fences
+	}
+	return nil
+}
+
+// owns reports whether a cache is a strip's home, or the one that clients ask about it.
+func (s *Shard) owns(p wire.Peer, strip int) bool {
+	return p == s.home(strip*s.homes()/len(s.fences)) || p == s.Caches[strip*len(s.Caches)/len(s.fences)]
+}
+
 // sources returns whom self asks for a need, best first, and how many of those are caches.
-// If a home fails, the next stands in for it, so that the members still send each page once.
+// If a home fails, the next stands in for it, so that only homes ever ask the members.
 func (s *Shard) sources(self wire.Peer, n *need) (order []wire.Peer, caches int) {
 	home := s.homeOf(n.keys.Lo)
 	if n.kind == wire.WantsStrips {
 		home = s.groupOf(slices.Index(s.Caches, self))
 	}
-	for i := 0; i < 2 && !n.direct && s.home(home+i) != self; i++ {
+	for i := 0; i < s.homes() && !n.direct && s.home(home+i) != self; i++ {
 		order = append(order, s.home(home+i))
 	}
 	caches = len(order)

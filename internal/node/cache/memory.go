@@ -92,7 +92,7 @@ func (c *Cache) trim() {
 
 func (c *Cache) trimTo(limitBytes int64, valueEpochs uint64) {
 	rank := func(s *state) uint64 {
-		if slices.ContainsFunc(c.shards(), func(sh *Shard) bool { return s == sh.latest || s == sh.upcoming }) {
+		if slices.ContainsFunc(c.shards(), func(sh *Shard) bool { return sh.heads(s) }) {
 			return 0
 		}
 		return 1 + c.age.Load() - min(c.age.Load(), s.read.Load())

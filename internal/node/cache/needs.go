@@ -31,14 +31,16 @@ type need struct {
 	since   time.Duration // when it came to its present source
 	waiters []*waiter
 
-	asked   *ask          // that it waits for, or nil
-	passed  []wire.Peer   // the sources that have failed it
-	retryAt time.Duration // before which it is not asked for again
-	line    line          // in which it last found no room
-	seen    *pageList     // its state's pages then
-	early   bool          // it was made before anyone asked
-	failed  bool
-	ended   bool
+	asked    *ask          // that it waits for, or nil
+	behind   *ask          // for some of the same pages, until which it waits
+	passed   []wire.Peer   // the sources that have failed it
+	retryAt  time.Duration // before which it is not asked for again
+	line     line          // in which it last found no room
+	seen     *pageList     // its state's pages then
+	early    bool          // it was made before anyone asked, and nobody has yet
+	refusals int           // by caches
+	refused  bool          // by all its sources
+	ended    bool
 }
 
 type keyNeed struct {
@@ -143,27 +145,29 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 	if base == nil && s != sh.latest && s.name.Epoch != wire.NoEpoch && s.name.Shard == sh.Shard && c.find(&sh.latest.name) == sh.latest {
 		return c.demand(sh.latest, key, direct) // Readers of ten epochs would each have the page sent whole.
 	}
-	if sh.fences != nil && !c.isOld(&s.name) && c.readsAhead(sh, s, key, base == nil) {
+	if sh.fences != nil && !c.isOld(&s.name) && c.readsAhead(sh, s, key, base == nil, direct) {
 		n := c.needRange(s, sh.strip(sh.stripOf(key)), direct)
-		if base == nil && n.direct {
-			c.fillHome(sh, s)
+		if base == nil && sh.owns(c.cfg.Self, sh.stripOf(key)) {
+			if sh.missedStrips++; sh.missedStrips == homeMisses {
+				c.fill(sh)
+			}
 		}
 		return n
 	}
 	return c.needKey(s, keyNeed{string(key), wire.WantsPages, direct})
 }
 
-// A strip is fetched whole at its home's first miss, and otherwise at the strayMisses'th in one state. Its
+// A strip is fetched whole at its owner's first miss, and otherwise at the strayMisses'th in one state. Its
 // pages then cost little more than one does alone, which takes a round trip and a pairing.
 const strayMisses = 2
 
 // readsAhead counts a miss, and reports whether key's whole strip is now to be fetched. first says that no state has the page.
-func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first bool) bool {
+func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first, direct bool) bool {
 	misses := &s.misses[sh.stripOf(key)]
 	if *misses >= strayMisses || s.keys[keyNeed{key: string(key)}] != nil {
 		return false
 	}
-	if *misses++; first && sh.home(sh.homeOf(key)) == c.cfg.Self {
+	if *misses++; first && (direct || sh.owns(c.cfg.Self, sh.stripOf(key))) {
 		*misses = strayMisses
 	}
 	return *misses == strayMisses
@@ -172,16 +176,21 @@ func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first bool) bool {
 // After homeMisses in different strips, the readers are not all after one key.
 const homeMisses = 3
 
-// fillHome counts a strip that was missed, and then fetches all of which the cache is the home, before they are read.
-func (c *Cache) fillHome(sh *Shard, s *state) {
-	if sh.missedStrips++; sh.missedStrips != homeMisses {
+// fill fetches all the strips that the cache owns, before they are read, once some have been missed.
+func (c *Cache) fill(sh *Shard) {
+	if sh.missedStrips < homeMisses || sh.filled || c.full {
 		return
 	}
+	sh.filled = true
 	for i := range sh.fences {
 		keys := sh.strip(i)
-		if base, _ := c.baseFor(s, keys); base == nil && sh.home(sh.homeOf(keys.Lo)) == c.cfg.Self && s.misses[i] < strayMisses {
-			s.misses[i] = strayMisses
-			c.needRange(s, keys, true).early = true
+		if !sh.owns(c.cfg.Self, i) {
+			continue
+		}
+		if !slices.ContainsFunc(c.states, func(s *state) bool { return s.list().find(keys.Lo) != nil }) {
+			if sh.filled = false; sh.latest.rangeWith(keys.Lo, false) == nil {
+				c.needRange(sh.latest, keys, false).early = true
+			}
 		}
 	}
 }
@@ -239,7 +248,7 @@ func (c *Cache) end(n *need, met bool) {
 	if n.ended {
 		return
 	}
-	if n.ended, n.failed, n.asked = true, !met, nil; n.named != nil {
+	if n.ended, n.asked = true, nil; n.named != nil {
 		delete(n.state.keys, *n.named)
 	} else {
 		n.state.ranges = slices.DeleteFunc(n.state.ranges, func(other *need) bool { return other == n })
@@ -256,16 +265,15 @@ func (c *Cache) end(n *need, met bool) {
 	}
 }
 
-// hurry follows a reply that had only the start of a range. Its readers do not wait for all the pages before their own.
-func (c *Cache) hurry(n *need) {
+// releaseServed follows a reply that had only the start of a range. The readers of that do not wait for the rest.
+func (c *Cache) releaseServed(n *need) {
 	waiters := n.waiters
 	n.waiters = nil
 	for _, w := range waiters {
 		if n.state.list().find(w.key) != nil {
 			c.await(w)
 		} else {
-			own := c.needKey(n.state, keyNeed{string(w.key), wire.WantsPages, n.direct})
-			own.waiters = append(own.waiters, w)
+			n.waiters = append(n.waiters, w)
 		}
 	}
 }

@@ -62,6 +62,7 @@ type Replica struct {
 type replicaOrigin struct {
 	Replica
 	store *store.Store
+	told  toldStates
 }
 
 func (o *replicaOrigin) failed(err error) error {
@@ -121,15 +122,15 @@ func (o *replicaOrigin) encode(records []page.Record, yield func(record)) error 
 	}))
 }
 
-// written has the answer for the batches that are not stored yet, and so for nearly all that caches follow.
+// written has the answer for recent batches, and so for nearly all that caches follow.
 func (o *replicaOrigin) written(base origin, keys wire.KeyRange) (records []byte, known bool) {
 	from, ok := base.(*replicaOrigin)
 	if !ok {
 		return nil, false
 	}
 	var changes []rows.Change // the newest first
-	for l := o.Version.Top(); l != from.Version.Top(); {
-		d := l.Delta()
+	for l, end := o.Version.Top(), from.Version.Top(); l != end; {
+		d := cmp.Or(l.Delta(), o.told.kept(l))
 		if d == nil || d.Merges {
 			return nil, false
 		}
@@ -206,11 +207,14 @@ func (o *replicaOrigin) open(pages []*wire.ProvenPage) error {
 	return nil
 }
 
-func (o *replicaOrigin) fences() [][]byte {
-	pages := o.Version.SlotsUsed()
+func (o *replicaOrigin) fences() [][]byte { return StripsOf(o.Version) }
+
+// StripsOf returns the keys at which a state's strips start.
+func StripsOf(v *store.Version) [][]byte {
+	pages := v.SlotsUsed()
 	fences := make([][]byte, min(pages, maxStrips))
 	for i := range fences {
-		fences[i] = o.Version.Dir().Fence(i * pages / len(fences))
+		fences[i] = v.Dir().Fence(i * pages / len(fences))
 	}
 	return fences
 }

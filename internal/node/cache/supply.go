@@ -4,136 +4,24 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"time"
 
-	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/replica"
-	"github.com/shardroot/shardroot/internal/node/shards"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// This file answers other caches. It remembers nothing of them: each request says what the asker has.
+// This file makes the replies to other caches.
 
 const (
 	// A reply takes no further page once it has replyBytes, or maxReplyPages.
 	replyBytes, maxReplyPages = 1 << 20, 512
 	// A page of over maxPageBytes is left to the members.
 	maxPageBytes = 8 << 20
-	// A cache that has nothing of what it is asked for fetches it, and answers within holdTime.
-	holdTime = 150 * time.Millisecond
-	// maxSupplying bounds the requests that are held or being answered. It is more than all the caches of a shard send one home.
-	maxSupplying = 512
-	// maxTold is how many states of a shard that are not sealed a primary keeps for its caches.
-	maxTold = 3
 )
-
-// Computed tells the homes among a shard's caches of a state that this node has computed as its primary.
-func (c *Cache) Computed(shard *shards.Shard, batch *replica.Batch) {
-	state := shard.State()
-	if len(state.Caches) == 0 || !shard.Leads() || batch.Version == nil || batch.Version.Bare() || shard.Prover == nil {
-		return
-	}
-	r := Replica{Version: batch.Version, State: commitment.State{Prover: shard.Prover, Seq: batch.Seq, Data: batch.Data}}
-	ofShard := func(old Replica) bool { return old.Version.Shard() == state.Shard }
-	if others := slices.DeleteFunc(slices.Clone(c.told), ofShard); len(c.told)-len(others) >= maxTold {
-		i := slices.IndexFunc(c.told, ofShard)
-		c.told = slices.Delete(c.told, i, i+1)
-	}
-	c.told = append(c.told, r)
-	s := Shard{Route: state.Route()}
-	m := &wire.Upcoming{State: wire.StateName{Shard: state.Shard, Seq: r.Seq, Epoch: wire.NoEpoch, Data: r.Data}}
-	for h := range s.homes() {
-		c.env.Send(s.home(h), m)
-	}
-}
-
-// forgetTold lets go of the states that a notice has passed, or whose shards have no more use for them.
-func (c *Cache) forgetTold(m *wire.Notice) {
-	c.told = slices.DeleteFunc(c.told, func(r Replica) bool {
-		return !slices.ContainsFunc(m.Shards, func(s wire.SealedShard) bool {
-			return s.Shard == r.Version.Shard() && len(s.Caches) > 0 && s.Primary == c.cfg.Self && s.Cut.Seq <= r.Seq
-		})
-	})
-}
-
-// A heldWant is a request that waits for pages.
-type heldWant struct {
-	from  wire.Peer
-	m     *wire.WantPages
-	until time.Duration
-	needs []*need // for each want that the cache answers; nil if it had something, or can get nothing
-}
-
-func (c *Cache) onWant(from wire.Peer, m *wire.WantPages) {
-	if c.supplying >= maxSupplying {
-		c.env.Send(from, &wire.SuppliedPages{ID: m.ID, Supplies: make([]wire.Supply, len(m.Wants))})
-		return
-	}
-	h := &heldWant{from: from, m: m, until: c.env.Now() + holdTime, needs: make([]*need, len(m.Wants))}
-	for i := range m.Wants {
-		h.needs[i] = c.needFor(from, &m.Wants[i])
-	}
-	if c.supplying++; len(m.Wants) == 0 {
-		c.answer(h) // A sign of life takes the way of any reply.
-	} else {
-		c.held = append(c.held, h)
-	}
-}
-
-// needFor has the cache fetch what it lacks for another, and returns the need for the first of that.
-func (c *Cache) needFor(from wire.Peer, w *wire.PageWant) *need {
-	sh := c.ShardOf(w.Keys.Lo)
-	if sh == nil || len(w.Keys.Lo) > page.MaxKeyBytes || !page.Below(w.Keys.Lo, w.Keys.Hi) || !slices.Contains(sh.Caches, from) {
-		return nil
-	} else if w.Kind == wire.WantsStrips {
-		if sh.stripsNeed == nil || sh.stripsNeed.ended {
-			return nil
-		}
-		return sh.stripsNeed
-	}
-	s := c.stateOf(w.State, false)
-	if s == nil || !slices.ContainsFunc(sh.Members, func(p wire.Peer) bool { return !c.source(p).silent }) {
-		return nil
-	} else if w.Kind == wire.WantsValue {
-		return c.demand(s, w.Keys.Lo, true)
-	}
-	rest, lacked := s.list().lacks(wire.KeyRange{Lo: w.Keys.Lo, Hi: page.MinBound(w.Keys.Hi, sh.Hi)})
-	var n *need
-	switch {
-	case !lacked:
-	case bytes.Equal(w.Keys.Hi, only(w.Keys.Lo).Hi):
-		n = c.demand(s, rest.Lo, true)
-	default:
-		if n = s.rangeWith(rest.Lo, true); n == nil && !c.full && len(c.queue) < maxQueued {
-			n = c.needRange(s, rest, true)
-		} else if n != nil {
-			c.hasten(n)
-		}
-	}
-	return n
-}
-
-// reviewHeld answers the requests for which something has come or failed, or whose time is up.
-func (c *Cache) reviewHeld() {
-	c.held = slices.DeleteFunc(c.held, func(h *heldWant) bool {
-		for i, n := range h.needs {
-			w := &h.m.Wants[i]
-			if n == nil || n.ended || c.env.Now() >= h.until || w.Kind == wire.WantsPages && n.state.list().find(w.Keys.Lo) != nil {
-				c.answer(h)
-				return true
-			}
-		}
-		c.due = min(c.due, h.until)
-		return false
-	})
-}
 
 // A supplier makes one reply, in a job.
 type supplier struct {
 	cache *Cache
-	told  []Replica
+	told  toldStates
 	// cached has the fences of each want's shard, if the node caches that.
 	cached    []*cacheOrigin
 	origins   map[stateKey]origin
@@ -146,26 +34,6 @@ type sentPage struct {
 	slot uint32
 }
 
-func (c *Cache) answer(h *heldWant) {
-	s := &supplier{cache: c, told: slices.Clone(c.told), cached: make([]*cacheOrigin, len(h.needs)), origins: map[stateKey]origin{}, sent: map[sentPage]bool{}}
-	reply := &wire.SuppliedPages{ID: h.m.ID, Supplies: make([]wire.Supply, len(h.needs))}
-	for i, n := range h.needs {
-		w := &h.m.Wants[i]
-		sh := c.ShardOf(w.Keys.Lo)
-		if sh == nil {
-			continue
-		}
-		s.cached[i] = &cacheOrigin{cache: c, strips: sh.fences}
-		// What the cache is not fetching any more will not come.
-		reply.Supplies[i].Refused = n == nil || n.failed
-	}
-	recent := len(h.m.Wants) == 0 || slices.ContainsFunc(h.m.Wants, func(w wire.PageWant) bool { return !c.isOld(&w.State) })
-	c.env.Go(machine.UpkeepUnless(recent), func() { s.supplyAll(h.m.Wants, reply.Supplies) }, func() {
-		c.supplying--
-		c.env.Send(h.from, reply)
-	})
-}
-
 // origin returns the named state for the i'th want, which is about key.
 func (s *supplier) origin(i int, name *wire.StateName, key []byte) (o origin, err error) {
 	if known := s.origins[keyOf(name)]; known != nil {
@@ -173,23 +41,36 @@ func (s *supplier) origin(i int, name *wire.StateName, key []byte) (o origin, er
 	}
 	c := s.cache
 	var r Replica
-	if k := slices.IndexFunc(s.told, func(r Replica) bool { return stateKey{r.Version.Shard(), r.Data} == keyOf(name) }); s.cached[i] != nil {
+	if told := s.told.find(name); s.cached[i] != nil {
 		o = &cacheOrigin{c, c.find(name).list(), s.cached[i].strips}
-	} else if k >= 0 && name.Epoch == wire.NoEpoch {
-		o = &replicaOrigin{s.told[k], c.cfg.Store}
+	} else if told != nil && name.Epoch == wire.NoEpoch {
+		o = s.replica(told.Replica)
 	} else if name.Epoch == wire.NoEpoch {
 		return nil, errNotHeld
-	} else if r, err = c.cfg.Sealed(name.Epoch, key); errors.Is(err, ErrLater) && k >= 0 {
-		o = &replicaOrigin{s.told[k], c.cfg.Store}
+	} else if r, err = c.cfg.Sealed(name.Epoch, key); errors.Is(err, ErrLater) && told != nil {
+		o = s.replica(told.Replica)
 	} else if err != nil {
 		return nil, err
 	} else if r.Version.Shard() != name.Shard || r.Data != name.Data {
 		return nil, errNotHeld
 	} else {
-		o = &replicaOrigin{r, c.cfg.Store}
+		o = s.replica(r)
 	}
 	s.origins[keyOf(name)] = o
 	return o, nil
+}
+
+func (s *supplier) replica(r Replica) origin { return &replicaOrigin{r, s.cache.cfg.Store, s.told} }
+
+// base returns the state that the asker of the i'th want has, or nil. The pages then go whole.
+func (s *supplier) base(i int, w *wire.PageWant) origin {
+	if w.Base == nil {
+		return nil
+	} else if told := s.told.find(w.Base); told != nil && s.cached[i] == nil {
+		return s.replica(told.Replica)
+	}
+	base, _ := s.origin(i, w.Base, w.Keys.Lo)
+	return base
 }
 
 // supplyAll answers each want, and then opens the pages of each state together.
@@ -199,7 +80,7 @@ func (s *supplier) supplyAll(wants []wire.PageWant, supplies []wire.Supply) {
 	for i := range wants {
 		w, supply := &wants[i], &supplies[i]
 		if s.sizeBytes >= replyBytes || len(s.sent) >= maxReplyPages {
-			supply.Refused = false
+			*supply = wire.Supply{Coming: true}
 			continue
 		}
 		o, err := s.origin(i, &w.State, w.Keys.Lo)
@@ -247,12 +128,8 @@ func (s *supplier) supply(i int, o origin, w *wire.PageWant, supply *wire.Supply
 		supply.Value, err = o.value(w.Keys.Lo)
 		s.sizeBytes += len(supply.Value)
 	default:
-		var base origin
-		if w.Base != nil {
-			base, _ = s.origin(i, w.Base, w.Keys.Lo) // Without it the pages go whole.
-		}
 		supply.Refused = false
-		return s.supplyPages(o, base, w, supply)
+		return s.supplyPages(o, s.base(i, w), w, supply)
 	}
 	return err
 }

@@ -219,6 +219,21 @@ func (s *Service) cachedDiff(dst []byte, since, epoch uint64, spans []proof.Span
 	return dst, s.endCachedRead(anyWait, newer, first, err)
 }
 
+// Strips returns the keys at which those of key's shard start. They must not be changed.
+func (s *Service) Strips(key []byte) ([][]byte, error) {
+	v := s.view.Load()
+	if cached := s.cfg.Cache.ShardOf(key); cached != nil {
+		if starts := cached.Strips(); starts != nil {
+			return starts, nil
+		}
+	} else if h := v.holding(key); h == nil {
+		return nil, s.elsewhere(key, nil, httpwire.NotHeld, "this node does not hold that key's shard")
+	} else if version := s.newestVersion(v, h); version != nil {
+		return cache.StripsOf(version), nil
+	}
+	return nil, s.elsewhere(key, nil, httpwire.Unavailable, "this node does not have that shard's strips yet")
+}
+
 var errNoReplica = errors.New("this node does not serve that cut")
 
 // SealedReplica returns the replica that held key at an epoch, for the shard's caches. It may wait for the disk. It

@@ -66,7 +66,14 @@ func (s *Service) derivingLine(h *holding) *line.Line {
 }
 
 // mustGiveWay reports whether reads of h, or with nil of a cached shard, must call giveWay just now.
-func (s *Service) mustGiveWay(h *holding) bool { return s.cfg.Gate.Tight() && (h == nil || h.isHot()) }
+func (s *Service) mustGiveWay(h *holding) bool {
+	return s.cfg.Gate.Tight() && (h == nil || h.isHot()) || s.starvesCaches(h)
+}
+
+// starvesCaches reports whether h, which may be nil, has caches with which the node is behind.
+func (s *Service) starvesCaches(h *holding) bool {
+	return s.cfg.Cache.Behind() && h != nil && len(h.holders.Load().Caches) > 0
+}
 
 // giveWay has a read wait for what the others leave of their share, if that is tight. It may take t out of its line.
 func (s *Service) giveWay(t *line.Permit) error {

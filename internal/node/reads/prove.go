@@ -158,6 +158,8 @@ func (b *keyBatch) noteLow(h *holding, low *bool) error {
 		return nil
 	} else if b.waits != anyWait {
 		return ErrAlone
+	} else if b.refusal == nil && !*low && b.service.starvesCaches(h) && !b.service.cfg.Cache.GiveWay() {
+		b.refusal = errLow
 	}
 	*low = true
 	return nil

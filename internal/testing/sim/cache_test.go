@@ -485,8 +485,10 @@ func TestAHomeFetchesAllItsPagesOnceSeveralAreRead(t *testing.T) {
 		key  int
 		want uint64
 	}{{0, 1}, {1, 1}, {keyCount / 2, 2}, {keyCount - 1, pages}} {
-		if h.proveAll(h.nodes[3], h.epoch(), c.key, c.key+1); h.totals().SuppliedPages != c.want {
-			t.Errorf("after key %d the members had sent %d pages, want %d", c.key, h.totals().SuppliedPages, c.want)
+		h.proveAll(h.nodes[3], h.epoch(), c.key, c.key+1)
+		h.Run(h.interval) // A calm member brings its status up to date seldom.
+		if got := h.totals().SuppliedPages; got != c.want {
+			t.Errorf("after key %d the members had sent %d pages, want %d", c.key, got, c.want)
 		}
 	}
 }
