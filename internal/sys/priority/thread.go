@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"os"
 	"sync"
 	"time"
 )
@@ -8,6 +9,7 @@ import (
 // A Thread is one of a [Pool]'s. A nil one has used nothing.
 type Thread struct {
 	id     int
+	stat   *os.File      // the kernel's counts, once they have been asked for
 	waited time.Duration // in all, at the last call of Waited
 }
 
@@ -24,10 +26,14 @@ func CurrentThread() *Thread {
 // enrol makes the caller's locked thread known, until the function that it returns is called.
 func enrol() (forget func()) {
 	id := threadID()
+	t := &Thread{id: id}
 	if id != 0 {
-		poolThreads.Store(id, &Thread{id: id})
+		poolThreads.Store(id, t)
 	}
-	return func() { poolThreads.Delete(id) }
+	return func() {
+		poolThreads.Delete(id)
+		_ = t.stat.Close() // It was only read, if at all.
+	}
 }
 
 // CPU returns the CPU time that a living thread has used.
@@ -44,6 +50,6 @@ func (t *Thread) Waited() time.Duration {
 		return 0
 	}
 	before := t.waited
-	t.waited = max(before, threadWaited(t.id))
+	t.waited = max(before, t.readWaited())
 	return t.waited - before
 }

@@ -1,7 +1,7 @@
 package priority
 
 import (
-	"fmt"
+	"bytes"
 	"os"
 	"runtime"
 	"strconv"
@@ -57,11 +57,17 @@ func threadCPU(id int) time.Duration {
 	return cpuTime(int32(^id<<3 | perThreadRuntime))
 }
 
-// threadWaited returns zero if the kernel does not tell.
-func threadWaited(id int) (waited time.Duration) {
-	stat, _ := os.ReadFile("/proc/self/task/" + strconv.Itoa(id) + "/schedstat")
-	_, _ = fmt.Sscan(string(stat), new(int64), &waited)
-	return waited
+// readWaited returns zero if the kernel does not tell. To open the file costs several times as much as to read it.
+func (t *Thread) readWaited() time.Duration {
+	if t.stat == nil {
+		t.stat, _ = os.Open("/proc/self/task/" + strconv.Itoa(t.id) + "/schedstat")
+	}
+	var text [64]byte
+	n, _ := unix.Pread(int(t.stat.Fd()), text[:], 0)
+	_, rest, _ := bytes.Cut(text[:max(n, 0)], []byte(" "))
+	field, _, _ := bytes.Cut(rest, []byte(" "))
+	waited, _ := strconv.ParseInt(string(field), 10, 64)
+	return time.Duration(waited)
 }
 
 // relaxTimers lets the kernel wake the process's threads a millisecond late. Go's monitor

@@ -14,4 +14,4 @@ func threadID() int { return 0 }
 
 func threadCPU(int) time.Duration { return 0 }
 
-func threadWaited(int) time.Duration { return 0 }
+func (*Thread) readWaited() time.Duration { return 0 }

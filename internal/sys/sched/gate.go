@@ -17,7 +17,7 @@ const (
 	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
 	leastLowShare = 0.15
 	// The process is taken to get at least leastGot of its cores.
-	leastGot = 0.25
+	leastGot = 0.1
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
 	maxReadWait, maxRetryAfter = 100 * time.Millisecond, time.Second
 	// Reads that are under way for crowdedShare of the time have all that they can get.

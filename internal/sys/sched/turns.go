@@ -18,6 +18,8 @@ const (
 	lateTimer = 2 * time.Millisecond
 	// A turn that has lasted for longTurn keeps no other job out, since it may be waiting for one of them.
 	longTurn = 500 * time.Millisecond
+	// Batch and Vital jobs are behind from a lag of behindLag.
+	behindLag = 250 * time.Millisecond
 	// Jobs stop yielding at a lag of overdueLag, which takes other programs. No more than maxLag is remembered.
 	overdueLag, maxLag = 1500 * time.Millisecond, 2500 * time.Millisecond
 	// Jobs that are all done have no lag. But the next may be about to start, so it only falls, so many times as fast as time passes.
@@ -38,7 +40,8 @@ type Turn struct {
 
 // Turns decides when jobs begin. The times that it is given never go back.
 //
-// Batch jobs begin at once, since their callers keep one to a core. Vital ones get as many turns again, and one to wait for the disk in.
+// Batch jobs begin at once, since their callers keep one to a core. Vital ones get the cores that those leave, and one more
+// turn to wait for the disk in, but at least a turn for half of the cores.
 // Upkeep gets the cores that those leave, and otherwise its share.
 type Turns struct {
 	cores            int
@@ -99,9 +102,10 @@ func (ts *Turns) Lag() time.Duration { return ts.lag }
 // Overdue reports whether jobs should not yield. That is so for all classes, or it would upset their shares.
 func (ts *Turns) Overdue() bool { return ts.lag > overdueLag }
 
-// Refund tells, before the end of t, for how much of it the job was waiting for a core.
+// Refund tells, before the end of t, for how much of it the job was waiting for a core. While the other jobs are behind,
+// it pays for that too. Its share is then one of what the process gets, which on a virtual machine may be half of its cores.
 func (ts *Turns) Refund(t *Turn, waited, now time.Duration) {
-	if ts.account(now); t.charged > 0 {
+	if ts.account(now); t.charged > 0 && ts.lag < behindLag {
 		ts.upkeepDebt -= scale(t.charged, min(1, float64(waited)/float64(now-t.began)))
 	}
 }
@@ -165,7 +169,7 @@ func (ts *Turns) room(class machine.Class) int {
 	case class == machine.Batch:
 		return math.MaxInt
 	case class == machine.Vital:
-		return ts.cores + 1
+		return max(ts.cores+1-len(ts.running[machine.Batch]), (ts.cores+1)/2)
 	case ts.upkeepDebt <= 0:
 		return max(ts.lent(), int(math.Ceil(upkeepShare*float64(ts.cores))))
 	}

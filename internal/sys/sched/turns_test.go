@@ -58,15 +58,16 @@ func TestEachClassHasItsShareAndWhatIsLeft(t *testing.T) {
 		loads         []load
 		vital, upkeep float64
 	}{
-		"upkeep alone":              {1, []load{{machine.Upkeep, 5, short}}, 0, 2},
-		"beside batches":            {1, []load{{machine.Batch, 1, endless}, {machine.Upkeep, 5, short}}, 0, upkeepShare},
-		"in long pieces":            {1, []load{{machine.Batch, 1, endless}, {machine.Upkeep, 5, long}}, 0, upkeepShare},
-		"beside batches on eight":   {8, []load{{machine.Batch, 8, endless}, {machine.Upkeep, 20, short}}, 0, 8 * upkeepShare},
-		"on the cores left":         {8, []load{{machine.Batch, 5, endless}, {machine.Upkeep, 20, short}}, 0, 4},
-		"vital alone":               {1, []load{{machine.Vital, 5, long}, {machine.Upkeep, 1, short}}, 2, upkeepShare},
-		"vital beside batches":      {1, []load{{machine.Batch, 1, endless}, {machine.Vital, 5, long}}, 2, 0},
-		"behind turns that hang":    {1, []load{{machine.Upkeep, 2, endless}, {machine.Upkeep, 1, short}}, 0, 3},
-		"behind vital ones that do": {1, []load{{machine.Vital, 2, endless}, {machine.Vital, 1, short}}, 3, 0},
+		"upkeep alone":               {1, []load{{machine.Upkeep, 5, short}}, 0, 2},
+		"beside batches":             {1, []load{{machine.Batch, 1, endless}, {machine.Upkeep, 5, short}}, 0, upkeepShare},
+		"in long pieces":             {1, []load{{machine.Batch, 1, endless}, {machine.Upkeep, 5, long}}, 0, upkeepShare},
+		"beside batches on eight":    {8, []load{{machine.Batch, 8, endless}, {machine.Upkeep, 20, short}}, 0, 8 * upkeepShare},
+		"on the cores left":          {8, []load{{machine.Batch, 5, endless}, {machine.Upkeep, 20, short}}, 0, 4},
+		"vital alone":                {1, []load{{machine.Vital, 5, long}, {machine.Upkeep, 1, short}}, 2, upkeepShare},
+		"vital beside batches":       {1, []load{{machine.Batch, 1, endless}, {machine.Vital, 5, long}}, 1, 0},
+		"vital beside them on eight": {8, []load{{machine.Batch, 8, endless}, {machine.Vital, 20, long}}, 4, 0},
+		"behind turns that hang":     {1, []load{{machine.Upkeep, 2, endless}, {machine.Upkeep, 1, short}}, 0, 3},
+		"behind vital ones that do":  {1, []load{{machine.Vital, 2, endless}, {machine.Vital, 1, short}}, 3, 0},
 	} {
 		got := underWay(test.cores, test.loads...)
 		if math.Abs(got[machine.Vital]-test.vital) > test.vital/10 || math.Abs(got[machine.Upkeep]-test.upkeep) > test.upkeep/10 {
@@ -86,6 +87,20 @@ func TestUpkeepIsNotChargedForItsWaitsForACore(t *testing.T) {
 		if ts.End(first, length); (ts.Due() - want).Abs() > time.Millisecond {
 			t.Errorf("after a wait of %v the next turn is due at %v, want %v", waited, ts.Due(), want)
 		}
+	}
+}
+
+func TestUpkeepPaysForThoseWaitsWhileOtherJobsAreBehind(t *testing.T) {
+	const length = 100 * time.Millisecond
+	ts, first, next := NewTurns(1), &Turn{Class: machine.Upkeep, Start: func() {}}, &Turn{Class: machine.Upkeep, Start: func() {}}
+	ts.Ask(&Turn{Class: machine.Batch, Start: func() {}}, 0)
+	ts.Weigh(0, time.Second, time.Second)
+	ts.Ask(first, time.Second)
+	ts.Ask(next, time.Second)
+	ts.Refund(first, length, time.Second+length)
+	ts.End(first, time.Second+length)
+	if got, want := ts.Due()-time.Second, scale(length, 1/upkeepShare); (got - want).Abs() > 2*lateTimer {
+		t.Errorf("the next turn is due after %v, want %v", got, want)
 	}
 }
 
