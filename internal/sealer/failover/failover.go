@@ -88,9 +88,11 @@ func (a *Arbiter) Applying(grants []ledger.Grant) (unseated []wire.Peer, onlyLat
 	for _, g := range grants {
 		if shard := a.state.Shard(g.Shard); shard != nil && shard.Generation == g.Generation && shard.Primary != 0 {
 			unseated = append(unseated, shard.Primary)
-			a.health.Unsettle(shard.Primary)
+			// The planner takes a node that is unsettled again and again to be down. One that has since restarted has not failed.
 			if c := a.complaintsByShard[g.Shard]; c != nil && c.generation == g.Generation && c.late {
 				onlyLate++
+			} else if a.state.Node(shard.Primary).Boot == shard.PrimaryBoot {
+				a.health.Unsettle(shard.Primary)
 			}
 		}
 	}

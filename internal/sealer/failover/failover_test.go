@@ -69,6 +69,28 @@ func TestOnlyTwoMembersFreshComplaintsOfThisGenerationMakeAGrant(t *testing.T) {
 	}
 }
 
+// The planner replaces a node that is never steady.
+func TestOnlyAPrimaryThatFailedInThisBootIsUnsettled(t *testing.T) {
+	for name, test := range map[string]struct {
+		complaint         wire.Complaint
+		restarted, steady bool
+	}{
+		"it failed":               {wire.Complaint{Gone: true}, false, false},
+		"it has restarted":        {wire.Complaint{Gone: true}, true, true},
+		"its batch was only late": {wire.Complaint{Late: true}, false, true},
+	} {
+		s := newScene(t)
+		if test.restarted {
+			s.Shard(0).PrimaryBoot++
+		}
+		s.complain(1, test.complaint)
+		w := s.complain(2, test.complaint)
+		if unseated, _ := s.Applying(w.Grants); len(unseated) != 1 || (s.tracker.Steady(&s.State, 1) > 0) != test.steady {
+			t.Errorf("%s: the grant unseats %v, which is then steady for %v", name, unseated, s.tracker.Steady(&s.State, 1))
+		}
+	}
+}
+
 func TestACensorIsBannedAndLosesItsOtherShards(t *testing.T) {
 	s := newScene(t)
 	if changes := s.HandBacks(new(ledger.Seal), nil, 10, s.now); len(changes) != 0 {
