@@ -136,11 +136,13 @@ func (h logHost) Noticed(err error)              { h.n.noticed.Add(err) }
 // loadHost is how busy the node is, for the parts that fit their work to that.
 type loadHost struct{ n *Node }
 
-func (h loadHost) BatchesWait() bool               { return h.n.queue.Waiting() }
-func (h loadHost) Phase() pace.Phase               { return h.n.schedule.Phase() }
-func (h loadHost) SealedAt() time.Duration         { return h.n.schedule.SealedAt() }
-func (h loadHost) Overrun() bool                   { return h.n.heat.Overrun() }
-func (h loadHost) Paced() bool                     { return h.n.heat.Held() }
-func (h loadHost) KeepsTerms(s *shards.Shard) bool { return h.n.terms.Keeps(s) }
-func (h loadHost) SlowDisk() bool                  { return h.n.log.Slow() }
-func (h loadHost) BusyPercent() uint8              { return h.n.meter.Pace().BusyPercent }
+func (h loadHost) BatchesWait() bool                { return h.n.queue.Waiting() }
+func (h loadHost) Phase() pace.Phase                { return h.n.schedule.Phase() }
+func (h loadHost) SealedAt() time.Duration          { return h.n.schedule.SealedAt() }
+func (h loadHost) Overrun() bool                    { return h.n.heat.Overrun() }
+func (h loadHost) Paced() bool                      { return h.n.heat.Held() }
+func (h loadHost) KeepsTerms(s *shards.Shard) bool  { return h.n.terms.Keeps(s) }
+func (h loadHost) LacksTerms(s *shards.Shard) bool  { return h.n.terms.Lacks(s) }
+func (h loadHost) StartedAt() (time.Duration, bool) { return h.n.recovery.StartedAt() }
+func (h loadHost) SlowDisk() bool                   { return h.n.log.Slow() }
+func (h loadHost) BusyPercent() uint8               { return h.n.meter.Pace().BusyPercent }

@@ -59,6 +59,9 @@ func (n *Node) review() {
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2
 	n.memory.Review(n.room.Review(), n.allowance)
 	n.appeals.Review()
+	if n.recovery.Starting() {
+		n.terms.Warm()
+	}
 	status := Status{Counts: n.totals(), Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.room.Unfit()}
 	for _, s := range n.shards.All() {
 		if s.Leads() {

@@ -117,7 +117,7 @@ func (n *Node) connectCores() {
 // connectReports builds those that only tell the sealers what the others see.
 func (n *Node) connectReports() {
 	n.complaints = complaints.New(complaints.Config{
-		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Late: n.queue.Late, Delay: n.queue.Delay,
+		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Start: loadHost{n}, Late: n.queue.Late, Delay: n.queue.Delay,
 	})
 	n.timeline = timeline.New(n.env, n.shards)
 	n.lags = lagging.NewMeter(n.env, n.session, n.shards, n.peers, n.recovery.PinTooLarge)

@@ -21,6 +21,8 @@ const (
 	attestPart = 16
 	// A link has no room for multiproofs if overtakingPulses pass one on its way.
 	overtakingPulses = 3
+	// A node whose batches are under way for overloadedPercent of the time has a queue of them.
+	overloadedPercent = 75
 )
 
 // aided is a backup's side of one shard's aids.
@@ -49,7 +51,7 @@ func (x *Exchange) AskInPulses() {
 }
 
 func (x *Exchange) askFor(s *shards.Shard) {
-	if !s.Listed() || !s.Cold || !s.Member() || !s.Linked() || s.Unchecked() || x.host.KeepsTerms(s) {
+	if !s.Listed() || !s.Cold || !s.Member() || !s.Linked() || !x.mayUse(s) || x.host.KeepsTerms(s) {
 		return
 	}
 	p, now := x.peers.Get(s.State().Primary), x.env.Now()
@@ -59,9 +61,15 @@ func (x *Exchange) askFor(s *shards.Shard) {
 	if !aidedOf(s).multiproofRest.Lasts(now) && !linkTo(p).multiproofRest.Lasts(now) {
 		p.Draft.WantsMultiproofs = append(p.Draft.WantsMultiproofs, s.Shard())
 	}
-	if s.Serves() && x.reliesOnOther(s) && x.StandsBy(s) {
+	if s.Active() && x.reliesOnOther(s) && x.StandsBy(s) {
 		p.Draft.WantsStateDiffs = append(p.Draft.WantsStateDiffs, s.Shard())
 	}
+}
+
+// mayUse reports whether this backup may take a batch without reading the pages that it changes. One that is unchecked
+// may only while the other backup keeps up. It could otherwise be the second copy of a page that it lacks (R10).
+func (x *Exchange) mayUse(s *shards.Shard) bool {
+	return !s.Unchecked() || x.attestsInTime(x.otherBackup(s), s)
 }
 
 // reliesOnOther reports whether this backup may leave the attesting of a shard to the other.
@@ -156,7 +164,7 @@ func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
 	}
 	state, now, epoch := s.State(), x.env.Now(), x.session.Interval()
 	_, came := aidedOf(s).Multiproof(batch.Position, state.Primary)
-	deadline, rest, hopeful := batch.LinkedAt()+epoch, &aidedOf(s).multiproofRest, true
+	deadline, rest, hopeful := x.primarysDeadline(s, batch), &aidedOf(s).multiproofRest, true
 	if batch.Promise.Has(wire.StateDiffsFollow) {
 		_, came = aidedOf(s).StateDiff(batch.Position, state.Primary, x.otherBackup(s))
 		deadline, rest, hopeful = x.stateDiffDeadline(s, batch), &aidedOf(s).stateDiffRest, x.reliesOnOther(s)
@@ -174,12 +182,21 @@ func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
 	return false
 }
 
-// stateDiffDeadline allows the primary an epoch for its state diff, and then the other backup half of one.
+// primarysDeadline allows the primary an epoch for its aid, or most of the batch's life if it is overloaded. No seal takes
+// the batch before it has computed that, and to do without aids then would triple the work, and keep the nodes overloaded.
+func (x *Exchange) primarysDeadline(s *shards.Shard, batch *replica.Batch) time.Duration {
+	if p := x.peers.Get(s.State().Primary); p != nil && p.Pulse.BusyPercent >= overloadedPercent {
+		return batch.LinkedAt() + x.session.Settings().BatchLife()*3/4
+	}
+	return batch.LinkedAt() + x.session.Interval()
+}
+
+// stateDiffDeadline allows the other backup half an epoch after the primary.
 func (x *Exchange) stateDiffDeadline(s *shards.Shard, batch *replica.Batch) time.Duration {
 	if at, came := aidedOf(s).StateDiffAt(batch.Position, s.State().Primary); came {
 		return at + x.session.Interval()/2
 	}
-	return batch.LinkedAt() + x.session.Interval()
+	return x.primarysDeadline(s, batch)
 }
 
 // Awaited returns the first batch of s that waited for aids at the last MayCompute, or nil.
@@ -193,7 +210,7 @@ func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
 		for _, to := range x.owedAids(s, batch) {
 			a.WantsMultiproof, a.WantsStateDiff = a.WantsMultiproof || to.Has(wire.MultiproofFollows), a.WantsStateDiff || to.Has(wire.StateDiffsFollow)
 		}
-		if s.Leads() || s.Void(batch) || s.Unchecked() { // The last attests only what it has tried on its own pages (R10).
+		if s.Leads() || s.Void(batch) || !x.mayUse(s) {
 			continue
 		}
 		a.Given, _ = aidedOf(s).Multiproof(batch.Position, s.State().Primary)

@@ -31,6 +31,7 @@ type Config struct {
 	Peers   *peers.Set
 	Room    Room
 	Appeals Appeals
+	Start   Start
 	// Late reports whether the node's batches have lately waited too long for a core, and Delay returns how long they do now.
 	Late  func() bool
 	Delay func() time.Duration
@@ -43,13 +44,14 @@ type Observer struct {
 	peers   *peers.Set
 	room    Room
 	appeals Appeals
+	start   Start
 	late    func() bool
 	delay   func() time.Duration
 }
 
 // New returns an Observer.
 func New(c Config) *Observer {
-	return &Observer{env: c.Env, session: c.Session, peers: c.Peers, room: c.Room, appeals: c.Appeals, late: c.Late, delay: c.Delay}
+	return &Observer{env: c.Env, session: c.Session, peers: c.Peers, room: c.Room, appeals: c.Appeals, start: c.Start, late: c.Late, delay: c.Delay}
 }
 
 // Complain adds a complaint to the next report, if s seems to need a new generation (R8).
@@ -110,10 +112,4 @@ func (o *Observer) primaryStutters(s *shards.Shard) bool {
 		return p.Pulse.Stutters && o.peers.Steady()
 	}
 	return s.Leads() && o.peers.Stutters()
-}
-
-// givesWay reports whether this node has only just got s, and leaves it to a preferred member that had it
-// before. That one cannot offer to lead until a pulse has told it of its quorum.
-func (o *Observer) givesWay(s *shards.Shard) bool {
-	return o.env.Now()-s.OpenedAt() < 4*peers.PulseInterval && o.peers.Able(s.State().Members[0], s.Shard())
 }

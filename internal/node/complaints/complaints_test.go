@@ -20,6 +20,9 @@ func (*rig) Declines(*shards.Shard) bool          { return false }
 func (r *rig) StuckIn(*shards.Shard) bool         { return r.stuck }
 func (r *rig) FailedIn(*shards.Shard) (_, _ bool) { return r.ignored, false }
 func (*rig) Bypassed(*shards.Shard) (bool, bool)  { return false, false }
+func (r *rig) LacksTerms(*shards.Shard) bool      { return false }
+func (r *rig) StartedAt() (time.Duration, bool)   { return 0, false }
+func (r *rig) BusyPercent() uint8                 { return 0 }
 
 func TestR8ABackupSaysWhatItSeesOfItsPrimaryAndOfItself(t *testing.T) {
 	type seen struct{ complains, gone, ignored, able bool }
@@ -38,7 +41,7 @@ func TestR8ABackupSaysWhatItSeesOfItsPrimaryAndOfItself(t *testing.T) {
 		s := r.Serve(nodetest.State(0, 2))
 		test.change(r)
 		New(Config{
-			Env: r.Env, Session: r.Session, Peers: r.Peers, Room: r, Appeals: r,
+			Env: r.Env, Session: r.Session, Peers: r.Peers, Room: r, Appeals: r, Start: r,
 			Late: func() bool { return false }, Delay: func() time.Duration { return 0 },
 		}).Complain(s)
 		var got seen

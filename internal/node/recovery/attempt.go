@@ -121,7 +121,7 @@ func (m *Manager) finishAttempt(a *attempt, err error) {
 
 func (m *Manager) finishLoad(a *attempt, err error) {
 	c := a.copy
-	m.queue.loading--
+	m.queue.loading, m.startedAt = m.queue.loading-1, m.env.Now()
 	if m.setTrust(c, suspect); err == nil {
 		if c.fallback == (fallback{}) && !m.unread.aside {
 			m.setTrust(c, unchecked)

@@ -125,7 +125,9 @@ func (m *Manager) checkPiece(k *check) []Job {
 	m.checks.running++
 	return job(class, func() { next, err = m.checkSome(v, from, checkPages) }, func() []Job {
 		k.running = false
-		m.checks.running--
+		if m.checks.running--; k.turn <= turnSeated {
+			m.startedAt = m.env.Now()
+		}
 		switch {
 		case c.check != k:
 		case errors.Is(err, store.ErrNotKept) && (c.Base() == nil || c.Base().Version != v): // It has moved on meanwhile.

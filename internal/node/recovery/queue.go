@@ -54,6 +54,9 @@ func (m *Manager) Starting() bool {
 	return m.checks.running > 0 || slices.ContainsFunc(m.copies, (*Copy).starting)
 }
 
+// StartedAt returns when the node last loaded a copy, or checked one that it is to lead, if it ever has.
+func (m *Manager) StartedAt() (at time.Duration, ever bool) { return m.startedAt, m.startedAt > 0 }
+
 // starting is false once a chore has failed, since that may go on for ever.
 func (c *Copy) starting() bool {
 	replaying := c.state == Replaying && !c.AtRest()

@@ -139,6 +139,8 @@ type Manager struct {
 	epoch, windowStart uint64
 	pins               []uint64
 
+	startedAt time.Duration
+
 	queue    queue
 	checks   checkWork
 	missed   missedWork

@@ -11,18 +11,27 @@ import (
 // unsent says that Warm made a shard's terms before the node led it, as after a start.
 var unsent = shards.NewLocal[bool]()
 
-// Warm makes the opening terms of idle shards that have none, as after a start or a failover, while
-// no batch waits for a core. Otherwise the first writes and reads would all pay for that at once.
+// The terms of a shard with up to quickSlots are made in a few milliseconds.
+const quickSlots = 256
+
+// Lacks reports whether s is a large shard that Warm has yet to ready for leading.
+func (u *Supply) Lacks(s *shards.Shard) bool {
+	return s.Ready() && u.Keeps(s) && s.Base().Version.SlotsUsed() > quickSlots && !s.Prover.Ready(false)
+}
+
+// Warm makes the opening terms of idle shards that have none, as after a start or a failover. Otherwise the first writes and
+// reads would all pay for that at once. While batches wait for a core, it does so only for shards that have no primary until then.
 func (u *Supply) Warm() {
-	if u.warming || u.host.BatchesWait() {
+	if u.warming {
 		return
 	}
+	busy := u.host.BatchesWait()
 	var shards []*shards.Shard
 	var jobs []commitment.Job
 	var legacies []commitment.Legacy
 	writes := 0
 	for _, s := range u.shards.All() {
-		if !s.Listed() || !s.Ready() || !u.Keeps(s) || s.Head().Seq != s.Base().Seq {
+		if !s.Listed() || !s.Ready() || !u.Keeps(s) || s.Head().Seq != s.Base().Seq || busy && (!s.Preferred() || !s.Unchecked()) {
 			continue
 		}
 		if s.Leads() && *unsent(s) {

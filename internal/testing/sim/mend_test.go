@@ -42,8 +42,10 @@ func (c *cluster) mar(p *process, b blemish, key int) {
 }
 
 // tabled returns a cluster whose nodes have compacted all but the first few records into tables.
-func tabled(t *testing.T, shards int) *reshaper {
-	l, r := checkpointing(), &reshaper{want: shards}
+func tabled(t *testing.T, shards int) *reshaper { return tabledIn(t, checkpointing(), shards) }
+
+func tabledIn(t *testing.T, l layout, shards int) *reshaper {
+	r := &reshaper{want: shards}
 	l.shards, l.window, l.merges, l.idLife = shards, 8, true, time.Minute/10
 	l.nodes = 7 // Roots go on without the members.
 	l.planner = func(*cluster) sealer.Planner { return plannerFunc(r.plan) }

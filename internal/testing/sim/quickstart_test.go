@@ -82,8 +82,45 @@ func TestAQuorumWithUndiscoveredDamageLosesNothing(t *testing.T) {
 	}
 }
 
-func TestAnUncheckedBackupTriesEachBatchOnItsOwnPages(t *testing.T) {
+// The damaged member takes a change to the page that it lacks on the primary's word, and attests it. The third
+// member stops before it has stored that, and then the primary loses its disk.
+func TestAidsBesideUndiscoveredDamageLoseNothing(t *testing.T) {
+	t.Parallel()
+	for _, b := range blemishes {
+		if !b.ofRow {
+			continue
+		}
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			l := oneShard
+			l.memoryBytes = noRoomBytes
+			r := tabledIn(t, l, 1)
+			primary, damaged, third := r.nodes[0], r.nodes[1], r.nodes[2]
+			damaged.stop()
+			r.mar(damaged, b, scarred(0))
+			r.restartSlowToCheck(damaged)
+			r.await("aids", func() bool {
+				return r.put(keyName(1))[0] != nil && damaged.node().Status().MultiproofBatches > 0
+			})
+			third.slowStore(time.Minute)
+			w := r.put(append(keyName(scarred(0)), '+'))[0]
+			if damaged.node().Status().Damaged > 0 {
+				t.Fatal("the damage was found before the write")
+			}
+			third.stop()
+			third.slowStore(0)
+			r.replaceDisk(primary, sim.NewFiles())
+			third.resume()
+			r.finish()
+			r.serves(primary, r.keyAt(r.epoch(), keyName(scarred(0))))
+			r.serves(primary, r.keyAt(r.epoch(), w.Key))
+		})
+	}
+}
+
+func TestAnUncheckedBackupTriesEachBatchOnItsOwnPagesWhileTheOtherIsAway(t *testing.T) {
 	c := coldScenario(t, oneShard)
+	c.nodes[2].stop()
 	c.restartSlowToCheck(c.nodes[1])
 	for i := range 8 {
 		c.put(keys(12*i, 12*i+12)...)
@@ -91,7 +128,41 @@ func TestAnUncheckedBackupTriesEachBatchOnItsOwnPages(t *testing.T) {
 	if n := c.nodes[1].node(); n.Status().MultiproofBatches+n.Status().StateDiffBatches > 0 || n.StoreStats().PageReads == 0 {
 		t.Errorf("it read %d pages, with %+v", n.StoreStats().PageReads, n.Status().Counts)
 	}
+	c.nodes[2].resume()
 	c.finish()
+}
+
+func TestAfterAPowerCutAShardWaitsForItsPreferredMember(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay time.Duration
+		leads bool
+	}{"that is slower": {time.Second, true}, "but not for ever": {time.Minute, false}} {
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.nodes = 5
+			c := scenario(t, l)
+			c.put(keyName(1))
+			generation := c.shard().Generation
+			c.nodes[0].UpkeepTime = test.delay // So it takes that long to load its list of pages.
+			for _, p := range c.nodes[:3] {
+				p.stop()
+			}
+			for _, p := range c.nodes[:3] {
+				c.restartSlowToCheck(p)
+			}
+			c.await("a grant", func() bool { return c.shard().Generation > generation })
+			if leads := c.shard().Primary == c.nodes[0].ID; leads != test.leads {
+				t.Errorf("the first grant went to %v", c.shard().Primary)
+			}
+			for _, p := range c.nodes[:3] {
+				p.stop()
+				p.UpkeepTime, p.CheckTime = 0, 0
+				p.resume()
+			}
+			c.put(keyName(2))
+			c.finish()
+		})
+	}
 }
 
 func TestAShardIsHandedBackOnlyAfterItsCheck(t *testing.T) {

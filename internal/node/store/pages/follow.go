@@ -80,12 +80,16 @@ func (b *ShardCache) EndCheck(v *Version, records, headBytes int64) {
 	}
 }
 
-// KeepChecked follows a MatchesAfresh that has accepted e, and keeps only what spares the next reader its tree. On a virtual machine
-// the first touch of the memory for a page can cost more than its check, so that is left to reads. Later batches may have been applied meanwhile.
+// KeepChecked follows a MatchesAfresh that has accepted e, and keeps what spares the next reader its tree. The first touch of the memory for a page
+// can cost more than its check, so only a favoured shard caches that, which would otherwise read it again. Later batches may have been applied meanwhile.
 func (b *ShardCache) KeepChecked(h *gather.Hasher, v *Version, i int, e entries) {
 	slot := v.Dir().Slot(i)
 	digest := v.Values().Get(slot)
-	b.sizes.Note(slot, len(e))
+	if b.sizes.Note(slot, len(e)); b.ranked() == favoured && b.cache.hasRoomAt(favoured, len(e)) {
+		h.GiveAllLeaves(e)
+		b.offer(slot, newCachedPage(digest, e, v.Seq()))
+		return
+	}
 	var sum uint64
 	if len(e) > 0 {
 		sum = h.LeafSum()

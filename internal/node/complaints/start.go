@@ -1,0 +1,54 @@
+package complaints
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/node/peers"
+	"github.com/shardroot/shardroot/internal/node/shards"
+)
+
+// This file decides when a node that has just started offers to lead a shard. See journal/power-cut.md.
+
+const (
+	// It waits for a preferred member while it readies its own shards, and then for startLives of a batch.
+	startLives = 2
+	// It leads no further shard ahead of its check once batches take so much of its time.
+	mostBusyPercent = 10
+)
+
+// Start says how far a node is with its start.
+type Start interface {
+	// StartedAt returns when the node last loaded a shard, or checked one that it is to lead, if it ever has.
+	StartedAt() (at time.Duration, ever bool)
+	// LacksTerms reports whether the node is about to make the terms of s from nothing, and that takes long.
+	LacksTerms(s *shards.Shard) bool
+	// BusyPercent returns for how much of the last epoch it computed batches.
+	BusyPercent() uint8
+}
+
+// givesWay reports whether this node has only just got s, and is not to lead it yet.
+func (o *Observer) givesWay(s *shards.Shard) bool {
+	preferred, now := s.State().Members[0], o.env.Now()
+	at, ever := o.start.StartedAt()
+	starts := ever && now-at < startLives*o.session.Settings().BatchLife() && o.orphaned(s)
+	switch p := o.peers.Get(preferred); {
+	case p == nil:
+		// Its first batches would wait for the terms until they were too old. And a node that took the writes
+		// of all its shards at once could have no time left to check them, and so would serve no reads.
+		return starts && s.Unchecked() && (o.start.LacksTerms(s) || o.start.BusyPercent() > mostBusyPercent)
+	case p.Pulse.Boot == 0: // It may be as slow again as this node has been, or dead.
+		return starts && now < 2*s.OpenedAt()
+	case o.peers.Able(preferred, s.Shard()): // It cannot offer to lead until a pulse has told it of its quorum.
+		return starts || now-s.OpenedAt() < 4*peers.PulseInterval
+	default: // The first to be ready would otherwise lead twice their share, and be overloaded until they had handed that back.
+		return starts && !o.peers.Silent(p) && peers.Lists(p.Pulse.Unchecked, s.Shard())
+	}
+}
+
+// orphaned reports whether the boot that last led s has not been heard by this one.
+func (o *Observer) orphaned(s *shards.Shard) bool {
+	if p := o.peers.Get(s.State().Primary); p != nil {
+		return p.Pulse.Boot != s.State().PrimaryBoot
+	}
+	return s.State().PrimaryBoot != o.session.Boot()
+}
