@@ -210,17 +210,32 @@ func addByQuarters(z *projective, x *projective)
 //go:noescape
 func twist(z *quadratic, x *quadratic)
 
-// evaluateLines multiplies each of a line's coefficients by its factor.
+// blockCoefficient sets z to the sum of each x[j] times lane j of monomials.
 //
 //go:noescape
-func evaluateLines(z *[2]quadratic, line *[2]quadratic, at *[2]vector)
-
-// lineCoefficient sets z to x[3] + x[2]·line[0] + x[0]·line[1].
-//
-//go:noescape
-func lineCoefficient(z *quadratic, x *[4]quadratic, line *[2]quadratic)
+func blockCoefficient(z *quadratic, x *[blockTerms]quadratic, monomials *vector)
 
 // productCoefficient sets z to the sum of x[5-j]·y[j].
 //
 //go:noescape
 func productCoefficient(z *quadratic, x *[6]quadratic, y *[6]quadratic)
+
+// multiplySpread multiplies z by y, which is not z.
+//
+//go:noescape
+func multiplySpread(z *spread, y *spread)
+
+// squareSpread squares z.
+//
+//go:noescape
+func squareSpread(z *spread)
+
+// squareCyclotomic squares z, whose order divides p^4 - p^2 + 1.
+//
+//go:noescape
+func squareCyclotomic(z *spread)
+
+// conjugateSpread replaces w by -w in z, which is then good only as the y of multiplySpread.
+//
+//go:noescape
+func conjugateSpread(z *spread)

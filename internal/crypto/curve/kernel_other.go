@@ -11,3 +11,5 @@ func fastestLoop(fixed []bn254.G2Affine) millerLoop { return blockLoop(fixed, fa
 func fastestDot() dot { return plainDot }
 
 func fastestScaler() scaler { return plainScaler }
+
+func seedPower(x *bn254.GT) bn254.GT { return *new(bn254.GT).Expt(x) }

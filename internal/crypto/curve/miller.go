@@ -8,14 +8,14 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 )
 
-// The scalar Miller loop merges several steps, after Costello and Stebila. For
+// The Miller loop merges several steps, after Costello and Stebila. For
 // a fixed point of G2 their lines multiply to one polynomial in the x and y of
 // the other point. Vertical lines divide out of it, since the final exponentiation
 // removes them anyway, and what is left has about 2^steps coefficients. Evaluating
 // that and multiplying once costs half as much as multiplying by each line.
 
-// blockSteps is how many steps are merged.
-const blockSteps = 4
+// blockSteps is how many steps are merged. The first of blockCount has one more.
+const blockSteps, blockCount = 4, 16
 
 // A function is a polynomial on the twist. Entry k is the coefficient of the
 // monomial x^i·y^j with 2i + 3j = k and j < 2, so entry 1 is always zero.
@@ -116,9 +116,12 @@ type block struct {
 	length  int
 }
 
-// take returns the lines gathered so far.
-func (m *millerWalk) take() block {
+// take returns the lines gathered so far, padded to the given length unless that is zero.
+func (m *millerWalk) take(length int) block {
 	f := m.gathered
+	if length > 0 {
+		f = append(f, make(function, length-len(f))...)
+	}
 	m.gathered = nil
 	for k := range f {
 		for range (len(f) - 1 - k) / 6 {
@@ -130,7 +133,7 @@ func (m *millerWalk) take() block {
 
 // blocksOf returns the Miller function of q: the product of its blocks, with
 // blockSteps squarings before each but the first.
-func blocksOf(q bn254.G2Affine) (blocks []block) {
+func blocksOf(q bn254.G2Affine, length int) (blocks []block) {
 	m := millerWalk{fixed: q, at: q}
 	for step := len(bn254.LoopCounter) - 2; step >= 0; step-- {
 		if m.gathered != nil {
@@ -147,8 +150,8 @@ func blocksOf(q bn254.G2Affine) (blocks []block) {
 			m.add(frobenius(q))
 			m.add(frobenius(frobenius(*q.Neg(&q))))
 		}
-		if step%blockSteps == 0 {
-			blocks = append(blocks, m.take())
+		if step%blockSteps == 0 && step < blockCount*blockSteps {
+			blocks = append(blocks, m.take(length))
 		}
 	}
 	return blocks
@@ -158,7 +161,7 @@ func blocksOf(q bn254.G2Affine) (blocks []block) {
 func blockLoop(fixed []bn254.G2Affine, dot dot) millerLoop {
 	all, longest := make([][]block, len(fixed)), 0
 	for i, q := range fixed {
-		all[i] = blocksOf(q)
+		all[i] = blocksOf(q, 0)
 		for _, b := range all[i] {
 			longest = max(longest, b.length)
 		}
@@ -167,11 +170,7 @@ func blockLoop(fixed []bn254.G2Affine, dot dot) millerLoop {
 		// Past a point's monomials come the next one's, or spare ones, which only meet zeros.
 		monomials, value := make([]fp.Element, len(points)*longest+stretch), new(bn254.GT)
 		for i := range points {
-			m := monomials[i*longest:][:longest]
-			m[0], m[2], m[3] = one, points[i].X, points[i].Y
-			for k := 4; k < len(m); k++ {
-				m[k].Mul(&m[k-2], &m[2])
-			}
+			setMonomials(monomials[i*longest:][:longest], &points[i])
 		}
 		f.SetOne()
 		for n := range all[0] {
@@ -187,6 +186,14 @@ func blockLoop(fixed []bn254.G2Affine, dot dot) millerLoop {
 			}
 		}
 		return f
+	}
+}
+
+// setMonomials gives m those of a function, at p.
+func setMonomials(m []fp.Element, p *Point) {
+	m[0], m[2], m[3] = one, p.X, p.Y
+	for k := 4; k < len(m); k++ {
+		m[k].Mul(&m[k-2], &p.X)
 	}
 }
 

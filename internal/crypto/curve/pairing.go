@@ -1,32 +1,70 @@
 package curve
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 )
 
 // A Pairing checks products of pairings against fixed points of G2. It is safe
 // for concurrent use.
 type Pairing struct {
-	size int
-	loop millerLoop
+	fixed  []bn254.G2Affine
+	checks atomic.Int64
+	loop   func() millerLoop
 }
+
+// plainChecks are made by the library. They take about as long as preparing the fixed points does, which a program that checks one proof is so spared.
+const plainChecks = 8
 
 // A millerLoop returns the product of its fixed points' Miller functions at
 // points, of which there are as many, up to a factor that the final exponentiation removes.
 type millerLoop func(points []Point) bn254.GT
 
-// NewPairing prepares for one or more points of G2, none of them the identity.
+// NewPairing takes one or more points of G2, none of them the identity.
 func NewPairing(fixed []bn254.G2Affine) *Pairing {
-	return &Pairing{size: len(fixed), loop: fastestLoop(fixed)}
+	fixed = slices.Clone(fixed)
+	return &Pairing{fixed: fixed, loop: sync.OnceValue(func() millerLoop { return fastestLoop(fixed) })}
 }
 
 // IsOne reports whether the product of e(points[i], fixed[i]) is 1. It takes one
 // point for each fixed one; the identity leaves a pairing out.
 func (p *Pairing) IsOne(points []Point) bool {
-	if len(points) != p.size {
+	if len(points) != len(p.fixed) {
 		panic("curve: a pairing check needs one point for each fixed point")
 	}
-	f := p.loop(points)
-	f = bn254.FinalExponentiation(&f)
+	var f bn254.GT
+	if p.checks.Load() < plainChecks {
+		p.checks.Add(1)
+		f, _ = bn254.MillerLoop(points, p.fixed) // It refuses only lists of unequal lengths.
+	} else {
+		f = p.loop()(points)
+	}
+	f = finalExponentiation(&f)
 	return f.IsOne()
+}
+
+// finalExponentiation gives what the library's does, with quicker powers. Its hard part is that of
+// Fuentes-Castañeda, Knapp and Rodríguez-Henríquez. With the seed x, and a = 12x³ + 6x² + 6x and b = a - 2x, the exponent is
+//
+//	(a + 6x² + 1) + b·p + a·p² + (b - 1)·p³
+func finalExponentiation(z *bn254.GT) (result bn254.GT) {
+	var f, t, a, b bn254.GT
+	t.Mul(f.Conjugate(z), t.Inverse(z))
+	f.Mul(f.FrobeniusSquare(&t), &t)
+
+	twoX := seedPower(&f)
+	twoX.CyclotomicSquare(&twoX)
+	sixX := *t.Mul(t.CyclotomicSquare(&twoX), &twoX)
+	sixXX := seedPower(&sixX)
+	a = seedPower(t.CyclotomicSquare(&sixXX))
+	a.Mul(&a, &sixXX).Mul(&a, &sixX)
+	b.Mul(&a, t.Conjugate(&twoX))
+
+	result.Mul(&a, &sixXX).Mul(&result, &f)
+	result.Mul(&result, t.Frobenius(&b))
+	result.Mul(&result, t.FrobeniusSquare(&a))
+	return *result.Mul(&result, t.FrobeniusCube(t.Mul(&b, t.Conjugate(&f))))
 }

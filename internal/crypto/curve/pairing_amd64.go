@@ -10,68 +10,15 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 )
 
-// fastestLoop runs one pairing in each lane, and multiplies the lanes at the end.
-func fastestLoop(fixed []bn254.G2Affine) millerLoop {
-	if !haveVectors {
-		return blockLoop(fixed, fastestDot())
-	}
-	var groups []laneLines
-	for group := range slices.Chunk(fixed, lanes) {
-		groups = append(groups, newLaneLines(group))
-	}
-	return func(points []Point) (f bn254.GT) {
-		m := millerPool.Get().(*miller)
-		defer millerPool.Put(m)
-		f.SetOne()
-		for i, g := range groups {
-			group := points[i*lanes : min(len(points), (i+1)*lanes)]
-			if slices.ContainsFunc(group, func(p Point) bool { return !p.IsInfinity() }) {
-				m.run(&f, g, group)
-			}
-		}
-		return f
-	}
-}
+// This file is the pairing in lanes (journal/pairing.md). The blocks of a Miller function do not depend on each other, so
+// each lane evaluates one, and multiplies together those of all the pairs. What is left is a chain of squares and
+// products of one element, which is spread over the lanes.
 
 // A quadratic is eight elements of Fp2: the real parts, then the imaginary ones.
 type quadratic [2]vector
 
-// laneLines are the lines of up to eight fixed points, in the order of their use.
-type laneLines struct {
-	lines       [][2]quadratic
-	squareFirst []bool // whether a squaring comes before the line
-}
-
-func newLaneLines(fixed []bn254.G2Affine) (g laneLines) {
-	group := make([][2][len(bn254.LoopCounter)]bn254.LineEvaluationAff, len(fixed))
-	for i, q := range fixed {
-		group[i] = bn254.PrecomputeLines(q)
-	}
-	add := func(kind, step int, square bool) {
-		var parts [4][lanes]fp.Element
-		for lane := range group {
-			l := &group[lane][kind][step]
-			parts[0][lane], parts[1][lane], parts[2][lane], parts[3][lane] = l.R0.A0, l.R0.A1, l.R1.A0, l.R1.A1
-		}
-		var line [2]quadratic
-		for i := range parts {
-			loadElements(&line[i/2][i%2], &parts[i])
-		}
-		g.lines, g.squareFirst = append(g.lines, line), append(g.squareFirst, square)
-	}
-	// Each step has a doubling line, and an addition line if its digit is not zero.
-	// The two lines of the Frobenius correction come last.
-	const last = len(bn254.LoopCounter) - 1
-	for step := last - 1; step >= 0; step-- {
-		add(0, step, step < last-1)
-		if bn254.LoopCounter[step] != 0 {
-			add(1, step, false)
-		}
-	}
-	add(1, last, false)
-	add(0, last, false)
-	return g
-}
+// A spread is one element of Fp12. Lane k has the coefficient of w^k, and the last two are zero.
+type spread quadratic
 
 // A dodecic is eight elements of Fp12. Entry 5+k is the coefficient of w^k. The
 // entries before it are room for those of w^-5 to w^-1, which are ξ times the last
@@ -80,64 +27,176 @@ type dodecic [11]quadratic
 
 const constantTerm = 5
 
-// wrap fills the n entries before the constant term.
-func (x *dodecic) wrap(n int) {
-	for i := constantTerm - n; i < constantTerm; i++ {
-		twist(&x[i], &x[i+6])
-	}
-}
+// blockTerms is the most entries of a block that meet one power of w.
+const blockTerms = 5
 
-// A miller is the scratch memory of one loop.
-type miller struct {
-	values [2]dodecic
-	line   [2]quadratic
-	at     [2]vector
-}
+// laneBlocks are all the blocks of one fixed point. For each eight and each power of w, they have the entries that meet that.
+type laneBlocks [blockCount / lanes][6][blockTerms]quadratic
 
-var millerPool = sync.Pool{New: func() any { return new(miller) }}
-
-// run multiplies f by the Miller functions of g at points. At (x, y) a line is
-// 1 - R0·(x/y)·w + R1·(1/y)·w^3, and at the identity, or in a spare lane, it is 1.
-func (m *miller) run(f *bn254.GT, g laneLines, points []Point) {
-	var slopes, ys [lanes]fp.Element
-	for i := range points {
-		ys[i] = points[i].Y
-	}
-	copy(ys[:], fp.BatchInvert(ys[:]))
-	for i := range points {
-		slopes[i].Mul(&points[i].X, &ys[i]).Neg(&slopes[i])
-	}
-	loadElements(&m.at[0], &slopes)
-	loadElements(&m.at[1], &ys)
-
-	x, next := &m.values[0], &m.values[1]
-	*x = dodecic{constantTerm: {vectorOne}}
-	for i := range g.lines {
-		if g.squareFirst[i] {
-			x.wrap(5)
-			for k := range 6 {
-				productCoefficient(&next[constantTerm+k], (*[6]quadratic)(x[k:]), (*[6]quadratic)(x[constantTerm:]))
+// newLaneBlocks pads each block to one length. That multiplies it by a power of w, which the final exponentiation removes.
+func newLaneBlocks(q bn254.G2Affine) *laneBlocks {
+	all, blocks := new(laneBlocks), blocksOf(q, 6*blockTerms)
+	for group := range all {
+		for k := range 6 * blockTerms {
+			var parts [2][lanes]fp.Element
+			for lane, b := range blocks[group*lanes:][:lanes] {
+				parts[0][lane], parts[1][lane] = b.entries[k].A0, b.entries[k].A1
 			}
-			x, next = next, x
+			all[group][5-k%6][k/6].load(&parts)
 		}
-		evaluateLines(&m.line, &g.lines[i], &m.at)
-		x.wrap(3)
-		for k := range 6 {
-			lineCoefficient(&next[constantTerm+k], (*[4]quadratic)(x[constantTerm+k-3:]), &m.line)
-		}
-		x, next = next, x
 	}
+	return all
+}
 
-	var parts [6][2][lanes]fp.Element
-	for k := range parts {
-		storeElements(&parts[k][0], &x[constantTerm+k][0])
-		storeElements(&parts[k][1], &x[constantTerm+k][1])
+func (z *quadratic) load(parts *[2][lanes]fp.Element) {
+	loadElements(&z[0], &parts[0])
+	loadElements(&z[1], &parts[1])
+}
+
+// A miller is the scratch memory of one loop or one power.
+type miller struct {
+	products  [blockCount / lanes][2]dodecic // each the present one, and room for the next
+	value     [6]quadratic
+	monomials [6]vector
+	result    spread
+	factors   [1 << (seedWindow - 1)]spread
+}
+
+var millers = sync.Pool{New: func() any { return new(miller) }}
+
+func fastestLoop(fixed []bn254.G2Affine) millerLoop {
+	if !haveVectors {
+		return blockLoop(fixed, fastestDot())
 	}
-	for lane := range points {
-		var one bn254.GT
-		for k, c := range powersOfW(&one) {
-			c.A0, c.A1 = parts[k][0][lane], parts[k][1][lane]
+	var all []*laneBlocks
+	for _, q := range fixed {
+		all = append(all, newLaneBlocks(q))
+	}
+	return func(points []Point) (f bn254.GT) {
+		m, taken := millers.Get().(*miller), 0
+		defer millers.Put(m)
+		for i := range points {
+			if !points[i].IsInfinity() {
+				m.take(all[i], &points[i], taken)
+				taken++
+			}
 		}
-		f.Mul(f, &one)
+		if taken == 0 {
+			return *f.SetOne()
+		}
+		return m.fold(taken)
 	}
+}
+
+// take multiplies the products of so many points' blocks by those of one more.
+func (m *miller) take(blocks *laneBlocks, p *Point, taken int) {
+	var monomials [6 * blockTerms]fp.Element
+	setMonomials(monomials[:], p)
+	for power := range m.monomials {
+		var some [lanes]fp.Element
+		for j := range blockTerms {
+			some[j] = monomials[6*j+5-power]
+		}
+		loadElements(&m.monomials[power], &some)
+	}
+	for group := range blocks {
+		x, next := &m.products[group][taken%2], (*[6]quadratic)(m.products[group][(taken+1)%2][constantTerm:])
+		value := &m.value
+		if taken == 0 {
+			value = next
+		}
+		for power := range value {
+			blockCoefficient(&value[power], &blocks[group][power], &m.monomials[power])
+		}
+		if taken == 0 {
+			continue
+		}
+		for i := range constantTerm {
+			twist(&x[i], &x[i+6])
+		}
+		for k := range next {
+			productCoefficient(&next[k], (*[6]quadratic)(x[k:]), value)
+		}
+	}
+}
+
+// fold multiplies the blocks' products together, with blockSteps squarings before each but the first.
+func (m *miller) fold(taken int) bn254.GT {
+	m.result.set(new(bn254.GT).SetOne())
+	factor := &m.factors[0]
+	*factor = spread{}
+	for n := range blockCount {
+		for i := 0; i < blockSteps && n > 0; i++ {
+			squareSpread(&m.result)
+		}
+		for k := range 6 {
+			from := &m.products[n/lanes][taken%2][constantTerm+k]
+			for limb := range factor[0] {
+				factor[0][limb][k], factor[1][limb][k] = from[0][limb][n%lanes], from[1][limb][n%lanes]
+			}
+		}
+		multiplySpread(&m.result, factor)
+	}
+	return m.result.element()
+}
+
+func (z *spread) set(x *bn254.GT) {
+	var parts [2][lanes]fp.Element
+	for k, c := range powersOfW(x) {
+		parts[0][k], parts[1][k] = c.A0, c.A1
+	}
+	(*quadratic)(z).load(&parts)
+}
+
+func (z *spread) element() (x bn254.GT) {
+	var parts [2][lanes]fp.Element
+	storeElements(&parts[0], &z[0])
+	storeElements(&parts[1], &z[1])
+	for k, c := range powersOfW(&x) {
+		c.A0, c.A1 = parts[0][k], parts[1][k]
+	}
+	return x
+}
+
+const seedWindow = 4
+
+// seedDigits write the curve's seed, the highest first. Each is zero, or odd and below 2^(seedWindow-1) in size.
+var seedDigits = func() (digits []int) {
+	for rest := (short - 1) / 2; rest != 0; rest /= 2 {
+		const half = 1 << (seedWindow - 1)
+		digit := rest % 2 * ((rest+half)%(2*half) - half)
+		digits, rest = append(digits, digit), rest-digit
+	}
+	slices.Reverse(digits)
+	return digits
+}()
+
+// seedPower is the library's Expt: x, which is of the cyclotomic subgroup, to the power of the curve's seed.
+func seedPower(x *bn254.GT) bn254.GT {
+	if !haveVectors {
+		return *new(bn254.GT).Expt(x)
+	}
+	m := millers.Get().(*miller)
+	defer millers.Put(m)
+	// The odd powers, from the lowest negative one up. A conjugate is an inverse here.
+	const first = len(m.factors) / 2
+	power := func(digit int) *spread { return &m.factors[first+digit>>1] }
+	power(1).set(x)
+	m.result = *power(1)
+	squareCyclotomic(&m.result)
+	for digit := 1; digit < len(m.factors); digit += 2 {
+		if digit > 1 {
+			*power(digit) = *power(digit - 2)
+			multiplySpread(power(digit), &m.result)
+		}
+		*power(-digit) = *power(digit)
+		conjugateSpread(power(-digit))
+	}
+	m.result = *power(seedDigits[0])
+	for _, digit := range seedDigits[1:] {
+		if squareCyclotomic(&m.result); digit != 0 {
+			multiplySpread(&m.result, power(digit))
+		}
+	}
+	return m.result.element()
 }

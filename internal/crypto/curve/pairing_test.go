@@ -30,20 +30,22 @@ func TestPairingMatchesTheLibrary(t *testing.T) {
 	for n := 2; n <= 2*lanes+1; n++ {
 		points, fixed := balancedPairs(n)
 		p := NewPairing(fixed)
-		loops := []millerLoop{blockLoop(fixed, plainDot), blockLoop(fixed, fastestDot()), p.loop}
-		if !p.IsOne(points) || !p.IsOne(make([]Point, n)) {
-			t.Errorf("%d pairs: a product of 1 is refused", n)
+		loops := []millerLoop{blockLoop(fixed, plainDot), blockLoop(fixed, fastestDot()), p.loop()}
+		for range plainChecks { // The first checks take another way than the later.
+			if !p.IsOne(points) || !p.IsOne(make([]Point, n)) {
+				t.Errorf("%d pairs: a product of 1 is refused", n)
+			}
 		}
 		for i := range points {
 			kept := points[i]
 			points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1)))
 			want, err := bn254.Pair(points, fixed)
 			for kind, loop := range loops {
-				if got := bn254.FinalExponentiation(new(loop(points))); err != nil || got != want {
+				if got := bn254.FinalExponentiation(new(loop(points))); err != nil || got != want || finalExponentiation(new(loop(points))) != want {
 					t.Errorf("%d pairs, point %d changed: loop %d gives %v, want %v, %v", n, i, kind, got, want, err)
 				}
 			}
-			if p.IsOne(points) {
+			if p.IsOne(points) || NewPairing(fixed).IsOne(points) {
 				t.Errorf("%d pairs: a change to point %d goes unnoticed", n, i)
 			}
 			points[i] = kept
@@ -77,4 +79,15 @@ func BenchmarkMillerLoopOf8(b *testing.B) {
 			}
 		})
 	}
+}
+
+func BenchmarkPairing(b *testing.B) {
+	points, fixed := balancedPairs(8)
+	for i := range points {
+		points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1)))
+	}
+	b.Run("prepare", func(b *testing.B) { measure(b, 1, "key", func() { fastestLoop(fixed) }) })
+	b.Run("first", func(b *testing.B) { measure(b, 1, "check", func() { NewPairing(fixed).IsOne(points) }) })
+	p := NewPairing(fixed)
+	b.Run("later", func(b *testing.B) { measure(b, 1, "check", func() { p.IsOne(points) }) })
 }

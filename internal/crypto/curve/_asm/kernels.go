@@ -51,6 +51,7 @@ var kernels = []kernel{
 // The bounds of elements in memory, in multiples of the modulus.
 const (
 	productBound = 2
+	loadedBound  = 1.2 // of what loadElements makes
 	runBound     = 2
 	xyBound      = 16
 	zBound       = 4
@@ -91,7 +92,7 @@ func loadElements(p *program) {
 	for i := range rows {
 		rows[i] = p.emit(instruction{text: fmt.Sprintf("VMOVDQU64 %s, {yr}", param(1).plus(32*i)), unit: memory, latency: 8})
 	}
-	p.storeElement(param(0), p.times(p.unpack(p.transpose(rows), libraryShift), p.one()), productBound)
+	p.storeElement(param(0), p.times(p.unpack(p.transpose(rows), libraryShift), p.one()), loadedBound)
 }
 
 func storeElements(p *program) {

@@ -116,8 +116,10 @@ func (p *program) shared(parts int, all ...factors) (results []*element) {
 }
 
 // lanesFrom marks the lanes from first on.
-func (p *program) lanesFrom(first int) *value {
-	text := fmt.Sprintf("KMOVB %s, {r}", p.data.place(0xff<<first))
+func (p *program) lanesFrom(first int) *value { return p.lanesOf(0xff << first) }
+
+func (p *program) lanesOf(bits uint64) *value {
+	text := fmt.Sprintf("KMOVB %s, {r}", p.data.place(bits))
 	if p.inputs[text] == nil {
 		p.inputs[text] = p.emitMask(instruction{text: text, unit: memory, latency: 6})
 	}
