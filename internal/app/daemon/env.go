@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/keyshare"
@@ -20,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
@@ -71,11 +70,7 @@ func (e *env) Wall() time.Time     { return time.Now().Add(e.clockOffset) }
 func (e *env) Rand() *rand.ChaCha8 { return e.random }
 func (e *env) Log() *slog.Logger   { return e.log }
 
-func (e *env) Uptime() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(uptimeClock, &now) // It fails only for a clock that the system lacks.
-	return time.Duration(now.Nano())
-}
+func (e *env) Uptime() time.Duration { return priority.ReadClock(uptimeClock) }
 
 func (e *env) Learn(peers []wire.PeerInfo) {
 	e.learning.Lock()

@@ -50,9 +50,9 @@ func (u *Supply) Send(s *shards.Shard, seq uint64) {
 
 // Flush sends p what has gathered for it.
 func (u *Supply) Flush(p *peers.Peer) {
-	if m := outgoingTo(p).Terms; len(m.Shards) > 0 {
-		*outgoingTo(p) = outgoing{}
-		u.env.Send(p.ID, &m)
+	if out := outgoingTo(p); len(out.Shards) > 0 {
+		u.env.Send(p.ID, new(out.Terms))
+		*out = outgoing{}
 	}
 }
 

@@ -59,13 +59,7 @@ func (p *Pool) keep(thread chan func()) bool {
 }
 
 // ProcessCPU returns the CPU time of all the process's threads.
-func ProcessCPU() time.Duration { return cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) }
+func ProcessCPU() time.Duration { return ReadClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
 // OwnCPU returns that of the caller's thread.
-func OwnCPU() time.Duration { return cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) }
-
-func cpuTime(clock int32) time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(clock, &t) // It fails only for a clock that the system lacks.
-	return time.Duration(t.Nano())
-}
+func OwnCPU() time.Duration { return ReadClock(unix.CLOCK_THREAD_CPUTIME_ID) }

@@ -49,12 +49,20 @@ func lowerThread() {
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(longSlice)}, 0)
 }
 
+// ReadClock reads one of the kernel's clocks, and returns zero if there is no such. That never waits, so it does not
+// tell the runtime of the call, which would wake its monitor thread.
+func ReadClock(clock int32) time.Duration {
+	var t unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clock), uintptr(unsafe.Pointer(&t)), 0)
+	return time.Duration(t.Nano())
+}
+
 func threadID() int { return unix.Gettid() }
 
 // threadCPU names the clock as pthread_getcpuclockid does.
 func threadCPU(id int) time.Duration {
 	const perThreadRuntime = 6
-	return cpuTime(int32(^id<<3 | perThreadRuntime))
+	return ReadClock(int32(^id<<3 | perThreadRuntime))
 }
 
 // readWaited returns zero if the kernel does not tell. To open the file costs several times as much as to read it.

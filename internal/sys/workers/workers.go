@@ -4,8 +4,8 @@ package workers
 
 import "sync/atomic"
 
-// mostIdle goroutines wait for a task. They last as long as the process.
-const mostIdle = 4
+// mostIdle goroutines wait for a task, which is enough for a message to each of a node's peers. They last as long as the process.
+const mostIdle = 16
 
 var (
 	tasks = make(chan func())
