@@ -983,7 +983,7 @@ guard "keeping whole pages out of a full cache of values" internal/node/store/pa
 	internal/node/store/valuecache/valuecache.go 'v.Bytes()/holders <= sizeBytes' 'sizeBytes > holders'
 
 guard "the checksum of a state diff" internal/node/store/pages TestAStateDiffIsRefused \
-	internal/node/store/pages/statediff.go ' || checksumOf(changes) != f.checksum' ''
+	internal/node/store/pages/statediff.go ' || checksumOf(changes, v, f.pages) != f.checksum' ''
 
 guard "the second member's word for a state diff" internal/testing/sim TestAStateDiffFromOneMember \
 	internal/node/aids/inbox.go 'bytes.Equal(a.Data, b.Data)' 'bytes.Equal(a.Data, a.Data)'

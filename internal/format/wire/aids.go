@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/shardroot/shardroot/internal/format/codec"
+import (
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
 
 func init() { register(6, &Aids{}) }
 
@@ -36,6 +40,8 @@ type Aid struct {
 	Batch       Position
 	IsStateDiff bool
 	Data        []byte // empty if the sender has made none after all
+	// Result goes with a state diff. It is the Data of the shard's Commitment after the batch.
+	Result bn254.G1Affine
 }
 
 // Walk implements codec.Walker.
@@ -43,5 +49,7 @@ func (a *Aid) Walk(c *codec.C) {
 	codec.Uint(c, &a.Shard)
 	a.Batch.Walk(c)
 	c.Bool(&a.IsStateDiff)
-	c.SpareBytes(&a.Data)
+	if c.SpareBytes(&a.Data); a.IsStateDiff {
+		c.Point(&a.Result)
+	}
 }

@@ -29,10 +29,10 @@ func TestAStateDiffNeedsTwoSenders(t *testing.T) {
 		var in Inbox
 		in.Add(1, stateDiff(batch, "a"), 0)
 		in.Add(c.from, c.second, 0)
-		if got, came := in.StateDiff(batch, 1, 2); string(got) != c.want || came != c.came {
-			t.Errorf("%s: got %q, %v, want %q, %v", name, got, came, c.want, c.came)
+		if got, came := in.StateDiff(batch, 1, 2); string(got.Data) != c.want || came != c.came {
+			t.Errorf("%s: got %q, %v, want %q, %v", name, got.Data, came, c.want, c.came)
 		}
-		if got, _ := in.StateDiff(batch, 1, 1); got != nil {
+		if got, _ := in.StateDiff(batch, 1, 1); got.Data != nil {
 			t.Errorf("%s: one sender counts as two", name)
 		}
 	}
@@ -63,5 +63,17 @@ func TestRestsDoubleUntilThereIsCalm(t *testing.T) {
 	}
 	if want := []time.Duration{2, 4, 8, 16, 2}; !slices.Equal(got, want) {
 		t.Errorf("got %d, want %d", got, want)
+	}
+}
+
+func TestTwoSendersMustAgreeOnTheCommitmentToo(t *testing.T) {
+	var in Inbox
+	honest := wire.Aid{IsStateDiff: true, Data: []byte("same")}
+	lie := honest
+	lie.Result.X.SetOne()
+	in.Add(1, lie, 0)
+	in.Add(2, honest, 0)
+	if got, came := in.StateDiff(wire.Position{}, 1, 2); got.Data != nil || !came {
+		t.Errorf("got %q, and that both came: %v; want nothing of two", got.Data, came)
 	}
 }

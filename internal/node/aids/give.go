@@ -136,7 +136,7 @@ func (x *Exchange) send(s *shards.Shard, batches []*replica.Batch, uses []Use) {
 			case p == nil || !to.Has(wire.MultiproofFollows|wire.StateDiffsFollow):
 				continue
 			case to.Has(wire.StateDiffsFollow):
-				aid.IsStateDiff, aid.Data = true, spare.Copy(uses[i].StateDiff)
+				aid.IsStateDiff, aid.Data, aid.Result = true, spare.Copy(uses[i].StateDiff), batch.Data
 				p.RelyUntil(x.env.Now() + relianceEpochs*x.session.Interval())
 			case given:
 				aid.Data = spare.Copy(aid.Data)

@@ -45,12 +45,12 @@ func (in *Inbox) Multiproof(batch wire.Position, primary wire.Peer) (multiproof 
 }
 
 // StateDiff returns the state diff of a batch if two different senders agree on it (R20), and whether both have sent theirs.
-func (in *Inbox) StateDiff(batch wire.Position, primary, other wire.Peer) (stateDiff []byte, came bool) {
+func (in *Inbox) StateDiff(batch wire.Position, primary, other wire.Peer) (stateDiff wire.Aid, came bool) {
 	a, b := in.find(primary, batch, true), in.find(other, batch, true)
-	if came = a != nil && b != nil; came && a != b && len(a.Data) > 0 && bytes.Equal(a.Data, b.Data) {
-		return a.Data, true
+	if came = a != nil && b != nil; came && a != b && len(a.Data) > 0 && bytes.Equal(a.Data, b.Data) && a.Result == b.Result {
+		return a.Aid, true
 	}
-	return nil, came
+	return wire.Aid{}, came
 }
 
 // StateDiffAt returns when a sender's state diff of a batch came, if it has.

@@ -36,7 +36,7 @@ type aided struct {
 // A Use is what a job applies one batch with, and what it makes of it.
 type Use struct {
 	store.Aids
-	Agreed []byte // the state diff that both other members have sent
+	Agreed wire.Aid // the state diff that both other members have sent, unless its Data is nil
 }
 
 func (x *Exchange) otherBackup(s *shards.Shard) wire.Peer {
@@ -219,7 +219,7 @@ func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
 		if standsBy && len(batch.Body.Parts()) == 0 {
 			var came bool
 			a.Agreed, came = aidedOf(s).StateDiff(batch.Position, s.State().Primary, x.otherBackup(s))
-			if came && a.Agreed == nil {
+			if came && a.Agreed.Data == nil {
 				x.aidFailed(&aidedOf(s).stateDiffRest)
 			}
 		}
@@ -243,7 +243,7 @@ func (x *Exchange) Finish(s *shards.Shard, batches []*replica.Batch, uses []Use)
 			batch.StateDiffAt = max(batch.StateDiffAt, at)
 			aidedOf(s).fromDiff = true
 			x.counts.FromDiff++
-		case a.Agreed != nil:
+		case a.Agreed.Data != nil:
 			x.aidFailed(&aidedOf(s).stateDiffRest)
 		case a.Refused:
 			x.aidFailed(&aidedOf(s).multiproofRest)
@@ -252,7 +252,7 @@ func (x *Exchange) Finish(s *shards.Shard, batches []*replica.Batch, uses []Use)
 		}
 		x.keptBytes -= aidedOf(s).Drop(batch.Position)
 		spare.Give(uses[i].Given)
-		spare.Give(uses[i].Agreed)
+		spare.Give(uses[i].Agreed.Data)
 	}
 	x.send(s, batches, uses)
 }

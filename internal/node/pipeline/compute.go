@@ -210,9 +210,9 @@ func (c *Computer) applyRequests(t *Task, i int, v *store.Version, requests *wir
 }
 
 func (c *Computer) applyWrites(r *replica.Computed, a *aids.Use, v *store.Version, body *wire.Batch, writes []wire.Write) (err error) {
-	if a.Agreed != nil {
-		if r.Version, r.Applied, err = c.store.ApplyStateDiff(v, body.Seq, writes, a.Agreed); err == nil {
-			r.FromDiff = true
+	if a.Agreed.Data != nil {
+		if r.Version, r.Applied, err = c.store.ApplyStateDiff(v, body.Seq, writes, a.Agreed.Data); err == nil {
+			r.FromDiff, r.Data = true, a.Agreed.Result
 			return nil
 		}
 	}
@@ -299,7 +299,7 @@ func (c *Computer) planCurveWork(work *curveWork, t *Task) error {
 		}
 		if last && t.prepare {
 			work.prepare(t.prover, r, t.attests)
-		} else {
+		} else if !r.FromDiff {
 			work.move(t.slice, before, r, known)
 		}
 		if r.Child != nil {

@@ -216,6 +216,23 @@ func TestAStateDiffFromOneMemberIsNotBelieved(t *testing.T) {
 	}
 }
 
+func TestACommitmentFromOneMemberIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	for _, liar := range []wire.Peer{1, 2} {
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			c := coldScenario(t, oneShard)
+			c.misaid(liar, func(_ *cluster, aid *wire.Aid, _ []byte, _ func(time.Duration)) bool {
+				aid.Result.Neg(&aid.Result)
+				return true
+			})
+			c.put(keyName(0))
+			if c.finish(); c.counts().FailedAids == 0 || c.counts().Damaged > 0 {
+				t.Errorf("R20: the false commitment of %v was taken: %+v", liar, c.counts())
+			}
+		})
+	}
+}
+
 func TestABatchFromAStateDiffIsNotAttested(t *testing.T) {
 	c := coldScenario(t, oneShard)
 	before := c.counts().StateDiffBatches

@@ -223,6 +223,16 @@ func TestAStateDiffIsRefusedForAKeyThatMemoryHasChanged(t *testing.T) {
 	}
 }
 
+func TestAStateDiffIsRefusedByAReplicaWhosePageWasAnother(t *testing.T) {
+	s, v := coldShard(t)
+	other := applyCold(t, s, new(store.Aids), v, puts(20, 21, []byte("other"))).version
+	writes, made := puts(20, 21, []byte("new")), store.Aids{WantsStateDiff: true}
+	applyCold(t, s, &made, v, writes)
+	if _, _, err := s.ApplyStateDiff(other, other.Seq()+1, writes, made.StateDiff); !errors.Is(err, pages.ErrBadStateDiff) {
+		t.Errorf("got %v, want %v", err, pages.ErrBadStateDiff)
+	}
+}
+
 func FuzzMultiproof(f *testing.F) {
 	s, v := coldShard(f)
 	made := store.Aids{WantsMultiproof: true}

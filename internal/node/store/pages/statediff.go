@@ -24,7 +24,8 @@ type stateDiff struct {
 	failed []uint32 // the writes whose conditions did not hold
 	// changes has, in key order, twice the index of each write that left its key changed, and one more if the key had a record.
 	changes []uint32
-	// checksum covers their keys and hashes, since no digest will show that memory has changed those.
+	// checksum covers their keys and hashes, and the digests that the pages had before. The replica that
+	// takes a state diff computes nothing from those, so nothing else would show that its memory has changed them.
 	checksum uint32
 	// The shard's bytes grew by those of the changes, less replacedBytes.
 	replacedBytes int64
@@ -65,7 +66,7 @@ func (f *stateDiff) Walk(c *codec.C) {
 
 // encodeStateDiff follows arrange.
 func (b *application) encodeStateDiff() []byte {
-	f := stateDiff{changes: b.deciders, checksum: checksumOf(b.changes), replacedBytes: b.replacedBytes, pages: b.pages}
+	f := stateDiff{changes: b.deciders, checksum: checksumOf(b.changes, b.from, b.pages), replacedBytes: b.replacedBytes, pages: b.pages}
 	for i := range b.rearranged {
 		f.runs = append(f.runs, pageRun{b.rearranged[i].from, b.rearranged[i].to})
 	}
@@ -82,7 +83,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 var checksumRooms spare.List[[8 << 10]byte]
 
 // checksumOf gathers the keys and hashes, since a call for each would cost more than its bytes.
-func checksumOf(changes []rows.Change) (sum uint32) {
+func checksumOf(changes []rows.Change, before *Version, pages []wire.PageInfo) (sum uint32) {
 	room := checksumRooms.Get()
 	defer checksumRooms.Put(room)
 	data := room[:0]
@@ -92,6 +93,14 @@ func checksumOf(changes []rows.Change) (sum uint32) {
 			sum, data = crc32.Update(sum, castagnoli, data), data[:0]
 		}
 		data = append(append(data, c.Key...), c.ValueHash[:]...)
+	}
+	for i := range pages {
+		if len(data)+int(unsafe.Sizeof(scheme.Scalar{})) > cap(data) {
+			sum, data = crc32.Update(sum, castagnoli, data), data[:0]
+		}
+		for _, word := range before.Values().Get(pages[i].Slot) {
+			data = le.AppendUint64(data, word)
+		}
 	}
 	return crc32.Update(sum, castagnoli, data)
 }
@@ -106,7 +115,7 @@ func (s *Memory) ApplyStateDiff(v *Version, seq uint64, writes []wire.Write, enc
 	wire.PrefetchWrites(writes)
 	dir, totals := s.directoryAfter(v, &f), v.Totals()
 	applied, changes, ok := f.outcomes(v, seq, writes)
-	if !ok || dir == nil || checksumOf(changes) != f.checksum {
+	if !ok || dir == nil || checksumOf(changes, v, f.pages) != f.checksum {
 		return nil, nil, ErrBadStateDiff
 	}
 	totals.Add(0, -f.replacedBytes)
