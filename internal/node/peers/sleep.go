@@ -162,7 +162,7 @@ func (ps *Set) untilAlive() time.Duration {
 // beatTime returns the time of day by which the node has its beats. Few busy nodes fit on one machine,
 // so those need no offsets, and their pulses then wake each of them together.
 func (ps *Set) beatTime() time.Time {
-	if ps.busy {
+	if ps.busy && len(ps.ordered) > 0 {
 		return ps.env.Wall()
 	}
 	return ps.env.Wall().Add(machine.Offset(ps.session.Self()))
