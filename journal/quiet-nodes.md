@@ -86,7 +86,7 @@ A large node shares each of these among hundreds of writes. A small one cannot, 
 - A dormant node stores one beat in 32. If the sealers and a shard's three dormant members stop at one moment, it is [served at an epoch up to a minute old](../docs/protocol.md#without-sealers) until a sealer is back.
 - A node that has never been a keeper writes its root file once in two minutes. Until it has replayed its WAL, a starting sealer learns only that root from it.
 - A fault that only cuts a sleeping or watched primary off from its backups is found about a second later.
-- A backup tells a full link by the pulses that overtake a multiproof. It [now does so less surely](bugs/narrow-link-carries-unused-multiproofs.md).
+- A backup tells a full link by the pulses that overtake a multiproof. For a time it [did so less surely](bugs/narrow-link-carries-unused-multiproofs.md).
 - The first read of an epoch on a small node pays for a pairing.
 - A small store is scrubbed at 2 kB a second, and the lock on the data folder is checked every 5 s.
 

@@ -177,6 +177,10 @@ func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
 	} else if hopeful && batch.Seq > state.Cut.Seq && x.peers.Able(state.Primary, s.Shard()) {
 		return true
 	}
+	// A multiproof leaves before its batch is attested, so one that the seal has overtaken waits on a full link.
+	if p := x.peers.Get(state.Primary); p != nil && batch.Seq <= state.Cut.Seq && batch.Promise.Has(wire.MultiproofFollows) {
+		linkTo(p).multiproofRest.Begin(now, epoch)
+	}
 	batch.Promise &^= wire.MultiproofFollows | wire.StateDiffsFollow
 	x.counts.Failed++
 	return false

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file tests multiproofs and state diffs (R19, R20), on nodes that have no memory for pages.
@@ -132,20 +130,20 @@ func TestAFullLinkCarriesFewMultiproofs(t *testing.T) {
 	}
 }
 
-// The bug depends on when the nodes' pulses leave, so it shows with only some of the seeds.
+// How many pulses overtake a multiproof depends on when they leave, so this takes many seeds.
 func TestANearlyFullLinkCarriesFewMultiproofs(t *testing.T) {
 	t.Parallel()
 	l := oneShard
 	l.memoryBytes = noRoomBytes
-	var shown error
-	for seed := range uint64(4) {
+	for seed := range uint64(16) {
 		for _, kib := range []int{8, 9, 10} {
 			t.Run(fmt.Sprint(kib, " KiB a second, seed ", seed+1), func(t *testing.T) {
-				shown = errors.Join(shown, seededScenario(t, seed+1, l).aided().floodLink(kib<<10))
+				if err := seededScenario(t, seed+1, l).aided().floodLink(kib << 10); err != nil {
+					t.Error(err)
+				}
 			})
 		}
 	}
-	known.Bug(t, "narrow-link-carries-unused-multiproofs", shown)
 }
 
 // floodLink writes beside a narrow link to node 2, and returns an error if most batches still get multiproofs on it.
