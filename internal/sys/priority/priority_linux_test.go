@@ -89,7 +89,7 @@ func TestAThreadsClockCountsWorkAndNotWaits(t *testing.T) {
 	defer close(read)
 	NewPool(0).Go(func() {
 		time.Sleep(40 * work)
-		for end := ReadClock(unix.CLOCK_THREAD_CPUTIME_ID) + work; cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) < end; {
+		for end := ReadClock(unix.CLOCK_THREAD_CPUTIME_ID) + work; ReadClock(unix.CLOCK_THREAD_CPUTIME_ID) < end; {
 			continue
 		}
 		worked <- CurrentThread()
