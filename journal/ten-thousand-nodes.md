@@ -22,3 +22,16 @@ A node with eight replicas was in six groups. So each of its three batches went 
 
 In a crowd a node is now in one group for each eight of its replicas, and one member leads all the shards of a group. A machine is still in six groups, since its lanes take different ones.
 So the chances of losing a quorum are as they were, and a dead machine's load still goes to twelve others. A dead node's goes to two.
+
+## Late reads
+
+We summed the late reads of 132 nodes on three cores by the tenth of a second in which they ended. **All of them lay in the two tenths after a seal,** where 20 to 33% were late.
+A notice costs a node over a millisecond: it checks the root's signatures, stores the cuts, syncs its log, proves its answers and reports. With 44 nodes on a core that is 60 ms, and the kernel shares the core evenly between them and a read.
+
+| Option | |
+|---|---|
+| Do that work on threads that yield | Not built. A node of one core runs Go code on one thread, so its own readers would wait behind a thread that every other process outranks |
+| The sealers send notices over a longer time | Not built. It also spares their links, but a reader who needs the epoch must then wait for it |
+| **The node leaves the notice in its queue** | Chosen. Any other event, or a reader who waits for the epoch, brings it at once. So the order of events is as it was, and the state machine cannot tell it from a slow link |
+
+Each node has its own time, up to 0.35 s later, and no later than 0.55 s after the seal, since the next plan wants its report. Its answers could wait until 0.7 s already.

@@ -27,6 +27,14 @@ func (n *Node) Rest() time.Duration { return n.schedule.Rest() }
 // Leeway returns how long the answers of the last seal may still wait.
 func (n *Node) Leeway() time.Duration { return n.schedule.Leeway() }
 
+// Postpone implements machine.Postponer.
+func (n *Node) Postpone(m wire.Message) time.Duration {
+	if notice, ok := m.(*wire.Notice); ok && !n.reads.Waiting() {
+		return n.schedule.Postpone(notice)
+	}
+	return 0
+}
+
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
 // loop; a write that is never sealed nor known to be dead gets no call.

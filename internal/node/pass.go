@@ -16,6 +16,7 @@ func (n *Node) pass() {
 	n.run(n.recovery.Start())
 	n.session.Send(n.log.Slow())
 	n.releaseAnswers()
+	n.schedule.ReviewLeisure(n.session.Settled() && !n.heat.Any())
 }
 
 func (n *Node) advanceTouched() {

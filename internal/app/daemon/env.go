@@ -104,13 +104,30 @@ func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	}
 	if notice, ok := message.(*wire.Notice); ok && from.IsSealer() {
 		_ = e.seated(e.gate.seats.HearNotice(notice)) // The rest of it does not rest on its seats.
-		e.key.Notice(notice)
+		if e.key.Notice(notice); e.postpone(*m, from, notice, sizeBytes) {
+			return
+		}
 	}
 	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) && !e.isKeepersAnswer(from, message) {
 		e.deliverLast(e.ctx, receive, sizeBytes)
 	} else {
 		e.deliver(e.ctx, receive, sizeBytes)
 	}
+}
+
+// postpone lets a notice wait for as long as m has no hurry with it, and reports whether that is any time.
+func (e *env) postpone(m machine.Machine, from wire.Peer, notice *wire.Notice, sizeBytes int) bool {
+	var wait time.Duration
+	if p, ok := m.(machine.Postponer); ok {
+		wait = p.Postpone(notice)
+	}
+	if came := e.Now(); wait > 0 {
+		e.deliverWithin(e.ctx, func() {
+			notice.Age += e.Now() - came
+			m.Receive(from, notice)
+		}, sizeBytes, wait)
+	}
+	return wait > 0
 }
 
 // inCrowd reports whether p is one of the many nodes that this sealer faces.

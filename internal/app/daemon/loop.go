@@ -35,6 +35,8 @@ type loop struct {
 	mu     sync.Mutex
 	posted []func()
 	crowd  []func() // messages that everything else overtakes
+	// later, unless nil, is to wake the loop for what was posted without waking it.
+	later *time.Timer
 }
 
 func newLoop(budgetBytes int64) *loop {
@@ -63,19 +65,30 @@ func (l *loop) rouse() {
 
 // deliver waits for room in the inbox, and posts the receipt of a message.
 func (l *loop) deliver(ctx context.Context, receive func(), sizeBytes int) {
-	l.admit(ctx, l.inbox, &l.posted, receive, sizeBytes)
+	l.admit(ctx, l.inbox, receive, sizeBytes, l.Post)
+}
+
+// deliverWithin is deliver for a message that waits for the next event, up to some time.
+func (l *loop) deliverWithin(ctx context.Context, receive func(), sizeBytes int, wait time.Duration) {
+	l.admit(ctx, l.inbox, receive, sizeBytes, func(f func()) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.posted = append(l.posted, f); l.later == nil {
+			l.later = time.AfterFunc(wait, l.rouse)
+		}
+	})
 }
 
 // deliverLast is deliver for a message from a crowd. However many of those wait,
 // they delay other messages, finished jobs and ticks by one crowdTurn.
 func (l *loop) deliverLast(ctx context.Context, receive func(), sizeBytes int) {
-	l.admit(ctx, l.crowdInbox, &l.crowd, receive, sizeBytes)
+	l.admit(ctx, l.crowdInbox, receive, sizeBytes, func(f func()) { l.add(&l.crowd, f) })
 }
 
-func (l *loop) admit(ctx context.Context, inbox *semaphore.Weighted, queue *[]func(), receive func(), sizeBytes int) {
+func (l *loop) admit(ctx context.Context, inbox *semaphore.Weighted, receive func(), sizeBytes int, post func(func())) {
 	weight := min(int64(sizeBytes+eventOverheadBytes), l.inboxBytes)
 	if inbox.Acquire(ctx, weight) == nil {
-		l.add(queue, func() {
+		post(func() {
 			receive()
 			inbox.Release(weight)
 		})
@@ -89,7 +102,10 @@ func (l *loop) take(spare []func()) (running []func()) {
 	turn := l.crowd[:min(len(l.crowd), crowdTurn)]
 	running, l.posted = l.posted, spare[:0]
 	running = append(running, turn...)
-	clear(turn)
+	if clear(turn); l.later != nil {
+		l.later.Stop()
+		l.later = nil
+	}
 	if l.crowd = l.crowd[len(turn):]; len(l.crowd) > 0 {
 		l.rouse()
 	}

@@ -27,6 +27,8 @@ const (
 	// Light nodes of a large registry share machines and clients, which the notices keep busy until crowdFirstPercent. So their rounds
 	// take up the rest of the gap, though the last miss its seal, and the answers to those that made it may wait until crowdAnswerPercent.
 	crowdFirstPercent, crowdLastPercent, crowdAnswerPercent = 25, 97, 70
+	// They take their notices over noticeSpread, but by lastNoticePercent, so that their reports are in time for the next plan.
+	noticeSpread, lastNoticePercent = 35, 55
 )
 
 // manyWrites in a beat take the cores far longer than the fixed work of its epochs does.
@@ -103,7 +105,13 @@ func (r *Rounds[S]) HasParts(has bool) { r.parts = has }
 // InCrowd tells r whether the registry is large, and the node has only plain writes to do, with no trouble.
 func (r *Rounds[S]) InCrowd(is bool) { r.crowded = is }
 
-func (r *Rounds[S]) spreadsOut() bool { return r.crowded && r.Plain() }
+// NoticeWait returns for how long a node that spreads out may leave a notice of some age waiting. Any goroutine may call it.
+func (r *Rounds[S]) NoticeWait(age time.Duration) time.Duration {
+	return time.Duration(r.place * float64(min(r.percent(noticeSpread), r.percent(lastNoticePercent)-age)))
+}
+
+// SpreadsOut reports whether the node is a light one of a crowd.
+func (r *Rounds[S]) SpreadsOut() bool { return r.crowded && r.Plain() }
 
 // Took counts a write that waits in a shard.
 func (r *Rounds[S]) Took(shard S, in *Intake, bytes int) {
@@ -141,7 +149,7 @@ func (r *Rounds[S]) Passed() bool { return r.again || r.phase != Opening }
 func (r *Rounds[S]) offset() time.Duration {
 	if r.parts {
 		return r.percent(firstPercent)
-	} else if r.spreadsOut() {
+	} else if r.SpreadsOut() {
 		return r.percent(crowdFirstPercent) + time.Duration(r.place*float64(r.percent(crowdLastPercent-crowdFirstPercent)))
 	}
 	return r.percent(firstPercent) + time.Duration(r.place*float64(max(0, r.percent(lastPercent-firstPercent)-r.spread)))
@@ -179,7 +187,7 @@ func (r *Rounds[S]) RestsUntil() time.Duration {
 
 // AnswerBy returns until when the answers of the last seal may wait, given whether some batch may have waited for two.
 func (r *Rounds[S]) AnswerBy(delayed bool) time.Duration {
-	if r.spreadsOut() && !delayed {
+	if r.SpreadsOut() && !delayed {
 		return r.pointAt + r.percent(crowdAnswerPercent)
 	}
 	return r.pointAt + r.percent(answerPercent)

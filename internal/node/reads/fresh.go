@@ -145,9 +145,18 @@ func futureEpoch(epoch uint64) error {
 func (s *Service) waitFor(ctx context.Context, epoch uint64, wait time.Duration) *view {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
+	if ctx.Err() == nil {
+		defer s.waiting.Add(-1)
+		if s.waiting.Add(1) == 1 && s.cfg.Waits != nil {
+			s.cfg.Waits()
+		}
+	}
 	s.awaitView(ctx, func(v *view) bool { return v.epoch >= epoch })
 	return s.view.Load()
 }
+
+// Waiting reports whether a reader waits for an epoch.
+func (s *Service) Waiting() bool { return s.waiting.Load() > 0 }
 
 // awaitView waits for a view that is wanted, and reports false if ctx ends first.
 func (s *Service) awaitView(ctx context.Context, wanted func(*view) bool) bool {

@@ -68,6 +68,8 @@ type Config struct {
 	Checked func(epoch uint64, err error)
 	// Surging, unless nil, is told that a shard which is not hot is being read as if it were.
 	Surging func()
+	// Waits, unless nil, is told when a reader begins to wait for an epoch, and no other did.
+	Waits func()
 	// PinFailed, unless nil, is told that the store did not give a version of a pinned epoch.
 	PinFailed func(shard uint32, seq uint64)
 	// Now returns the time, of which only differences matter.
@@ -90,6 +92,7 @@ type Service struct {
 	key                    atomic.Pointer[verify.RegistryKey]
 	heard                  atomic.Uint64 // the newest epoch known to be sealed
 	assigned               atomic.Uint64 // the newest map version of an Assignment
+	waiting                atomic.Int64  // readers, for an epoch
 	starting               atomic.Bool
 	onNewMap               atomic.Pointer[func()]
 	lastConsistency        atomic.Pointer[consistency]

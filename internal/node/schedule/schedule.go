@@ -72,6 +72,7 @@ type Schedule struct {
 	closed               bool // some batch, since the last call of Keeps
 	missed               bool // some batch has missed the last seal
 	restsUntil, answerBy atomic.Int64
+	leisure              atomic.Bool // the next notice may wait
 	batches, lateBatches uint64
 }
 

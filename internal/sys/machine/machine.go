@@ -39,6 +39,13 @@ type Sleeper interface {
 	TickDue() time.Duration
 }
 
+// A Postponer is a Machine that has no hurry with some messages.
+type Postponer interface {
+	// Postpone returns for how long a message may wait. It is delivered sooner if any other event comes, and
+	// ahead of that one. Any goroutine may call it.
+	Postpone(m wire.Message) time.Duration
+}
+
 // A Class says what a job is for, and so when it runs. See package sched.
 type Class uint8
 
