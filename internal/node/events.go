@@ -117,7 +117,7 @@ func (n *Node) Tick() {
 	}
 	if n.session.TurnedLate() {
 		n.peers.Wake()
-		n.log.NeedEpoch()
+		n.log.LogNewest()
 		n.reads.KeepPastSoon()
 	}
 	n.hearsay.Tick()

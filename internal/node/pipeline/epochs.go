@@ -43,9 +43,16 @@ func (l *Log) Dormant() bool {
 	return l.env.Now()-l.epochs.neededAt >= dormantBeats*l.session.Interval()
 }
 
-// NeedEpoch ends a dormancy, since a reader has come or the sealers may have stopped.
+// NeedEpoch ends a dormancy, since a reader has come.
 func (l *Log) NeedEpoch() {
-	if l.epochs.neededAt = l.env.Now(); l.session.Informed() && l.epochs.logged < l.session.Epoch() {
+	l.epochs.neededAt = l.env.Now()
+	l.LogNewest()
+}
+
+// LogNewest logs the newest epoch unless it is logged, since the sealers may have stopped. A dormant node stays so:
+// one late seal would otherwise cost every node of the registry an fsync at each of the next dormantBeats.
+func (l *Log) LogNewest() {
+	if l.session.Informed() && l.epochs.logged < l.session.Epoch() {
 		l.AddEpoch()
 	}
 }
