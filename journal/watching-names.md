@@ -32,3 +32,34 @@ Only a refusal for overload is not followed by it.
 Catching up proves the log's growth and the net change. Under a kept prefix the versions are records, so the net change has them all. Elsewhere a value that came and went is lost, and the update says so.
 `next` is unchanged, because a monitor relies on getting each epoch.
 
+## Measured
+
+Six nodes and an archive held 350,000 records of 30,000 names in 64 shards, on a machine that other work kept busy. The client was Chromium with 300 ms a request, 400 kbit/s and a quarter of a core.
+Catching up was timed in Node.js, with the same delay.
+
+| | Before | Now |
+|---|--:|--:|
+| One name of 114 records, 74 epochs away, one change: requests | 149 | 2 |
+| The same: bytes, and seconds | 78,762; 46 | 4,648; 0.7 |
+| Starting to watch 20 names: requests | 57 | 2 |
+| Following them for 7 epochs of an idle registry: requests | 470 | 7 |
+| The same: bytes an epoch | 1,600 | 7,500 to 8,900 |
+
+The last row is a cost. An idle registry repeats its root, and the old way then asked for nothing else, while a survey proves every page anyway. Under any writes the old way took about 32 KB an epoch.
+
+The nodes' CPU time for one step was taken by replaying requests without checking them, with a few names far more popular than the rest, three times in turns.
+
+| Milliseconds, all nodes together | First | Second | Third |
+|---|--:|--:|--:|
+| 20 names as before: 20 roots and 20 proofs of moves | 8.3 | 8.7 | 9.8 |
+| 20 names in one survey | 3.8 | 3.2 | 2.9 |
+| One name in a survey | 0.37 | 0.43 | 0.63 |
+
+So a core serves about 300 phones that follow 20 names through every epoch of a second, or 18,000 that catch up once a minute. A request reaches at most one holder for each span, and needs no map, so it does not grow with the nodes.
+The next gain would be for a node to keep the parts that it has gathered for an epoch, so that a popular name is proven once. That is not built: a false part from one holder would then be served to everybody.
+
+## Large prefixes in Go
+
+Following 20,000 scattered changes in four epochs, under 350,000 records, took 3.0 s of CPU time, and reading all the records took 1.0 s. Each epoch changed most pages, so the watch proved most of the prefix four times.
+Hashing pages and checking their openings took 23% of its time, parsing 12%, collecting garbage 15%, and writing the state file 11%. Nothing was changed.
+Using the proven moves in place of openings, and keeping leaves, as TypeScript does, could save at most that first quarter.

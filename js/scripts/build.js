@@ -1,10 +1,8 @@
-// Bundles the library into one file. The bundle has its own copy of mcl-wasm,
-// whose curve is a global setting that an application might otherwise change.
-// It also bundles the status page's script, into build/.
+// Bundles the library into one file. It also bundles the status page's script, into build/.
 
 import { readFile, rm } from "node:fs/promises";
 import { build } from "esbuild";
-import { quickMcl } from "./quick-mcl.js";
+import { trimMcl } from "./trim-mcl.js";
 
 // The page and the publisher load the library as a file of its own, so that there is one copy of the WebAssembly.
 const externalLibrary = {
@@ -24,7 +22,7 @@ await build({
   minify: true,
   banner: { js: `/*!\n${await readFile("NOTICE", "utf8")}*/` },
   legalComments: "none",
-  plugins: [quickMcl],
+  plugins: [trimMcl],
 });
 await build({
   ...common,

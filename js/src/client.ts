@@ -17,6 +17,7 @@ import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
+import { Singles } from "./singles.js";
 import { inSlices } from "./steps.js";
 import { Surveyor, type When } from "./survey.js";
 import { Together } from "./together.js";
@@ -180,6 +181,7 @@ export class Client {
   /** @internal */
   readonly log: Follower;
   private readonly surveyor: Surveyor;
+  private readonly singles: Singles;
   private readonly roots = new Together<undefined, TrustedRoot>();
 
   private constructor(
@@ -189,6 +191,7 @@ export class Client {
   ) {
     this.nodes = nodes;
     this.log = log;
+    this.singles = new Singles(nodes, log.verifier.scheme);
     this.surveyor = new Surveyor(nodes, log, this.checkEpoch.bind(this));
   }
 
@@ -222,11 +225,13 @@ export class Client {
     return headerOf(await this.fetchRoot(this.when(options), options.signal));
   }
 
-  /** Proves a key's record, or its absence. */
+  /** Proves a key's record, or its absence. Calls that are made together share requests and checks. */
   async get(key: BytesOrText, options: ReadOptions = {}): Promise<KeyAnswer & Proven> {
     options = parseOptions(options, READ_OPTIONS);
     const bytes = keyOf(key);
     const when = this.when(options);
+    const single = await this.singles.read(nameOf(when), bytes, options.signal, (signal) => this.fetchRoot(when, signal));
+    if (single) return { ...single.answer, ...proven(single.root, { question: bytes, proofs: [single.proof] }) };
     return this.nodes.ask(options.signal, async (node) => {
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
       return { ...(await inSlices(this.verifier.keySteps(root.header.root, bytes, proof), node.signal)), ...proven(root, { question: bytes, proofs: [proof] }) };

@@ -87,6 +87,7 @@ export class Courier {
       open--;
       commit?.finished.push(p);
       if (!claims(p.last)) giveUp?.(p);
+      else p.done?.();
     };
     const ended = (some: Pending[]) => {
       // The nodes hold the other parts of a large one until it ends.

@@ -1,16 +1,20 @@
 // BN254 as docs/formats.md encodes it. No other file touches the pairing library.
 
-import { expand_message_xmd } from "@noble/curves/abstract/hash-to-curve.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import * as mcl from "mcl-wasm";
-import { hash, isBytes, toBigInt, toHex } from "./bytes.js";
+import { concat, hash, isBytes, toBigInt, toBytes, toHex } from "./bytes.js";
 import { must } from "./errors.js";
+import { call, compute, load, mcl, pass, status, type Value } from "./mcl.js";
 import { atOnce, type Steps } from "./steps.js";
 
-export type G1 = mcl.G1;
-export type G2 = mcl.G2;
-/** A point of G2 with the lines of its Miller loop worked out. */
-export type Lines = mcl.PrecomputedG2;
+/** An element of the base field, in Montgomery's form. */
+type Fp = Value;
+/** A point's x, y and z, which is zero in the identity. */
+export type G1 = Value;
+export type G2 = Value;
+/** The address of a point of G2 with the lines of its Miller loop worked out. */
+export type Lines = number;
+
+/** The library has room for larger fields, so the last words of an element mean nothing. */
+const [LIMBS, FP_WORDS, G1_WORDS, GT_WORDS] = [8, 12, 36, 144];
 
 export const G1_BYTES = 32;
 export const G2_BYTES = 128;
@@ -34,47 +38,65 @@ const FLAG_IDENTITY = 1;
 const FLAG_LESSER_Y = 2;
 const FLAG_GREATER_Y = 3;
 
+/** Returns the limbs of n, which is below 2^256, in a value of so many words. */
+function limbsOf(n: bigint, words = FP_WORDS): Value {
+  const limbs = new BigUint64Array(words / 2);
+  for (let i = 0; i < LIMBS / 2; i++, n >>= 64n) limbs[i] = n;
+  return new Int32Array(limbs.buffer);
+}
+
+/** Multiplying by the first two takes limbs into Montgomery's form, and by the third out of it. */
+const [INTO_FP, INTO_FR, OUT] = [limbsOf(2n ** 512n % P), limbsOf(2n ** 512n % R, LIMBS), limbsOf(1n)];
+const [ZERO, HALF, IDENTITY] = [limbsOf(0n), limbsOf(P / 2n), new Int32Array(G1_WORDS)];
+
+const add = (a: Fp, b: Fp) => compute(FP_WORDS, mcl.mclBnFp_add, pass(a), pass(b));
+const sub = (a: Fp, b: Fp) => compute(FP_WORDS, mcl.mclBnFp_sub, pass(a), pass(b));
+const mul = (a: Fp, b: Fp) => compute(FP_WORDS, mcl.mclBnFp_mul, pass(a), pass(b));
+const sqr = (a: Fp) => mul(a, a);
+const inv = (a: Fp) => compute(FP_WORDS, mcl.mclBnFp_inv, pass(a));
+const plus = (a: G1, b: G1) => compute(G1_WORDS, mcl.mclBnG1_add, pass(a), pass(b));
+
+/** Returns n, which must be in (-p, p), as a field element. */
+const fp = (n: bigint) => mul(limbsOf(n < 0n ? n + P : n), INTO_FP);
+
+const isOdd = (element: Fp) => ((mul(element, OUT)[0] as number) & 1) === 1;
+
+function isAboveHalf(element: Fp): boolean {
+  const limbs = mul(element, OUT);
+  let i = LIMBS - 1;
+  while (i > 0 && limbs[i] === HALF[i]) i--;
+  return (limbs[i] as number) >>> 0 > (HALF[i] as number) >>> 0;
+}
+
+function join(...elements: Value[]): Value {
+  const joined = new Int32Array(elements.length * FP_WORDS);
+  for (const [i, element] of elements.entries()) joined.set(element, i * FP_WORDS);
+  return joined;
+}
+
 let loading: Promise<void> | undefined;
 /** Field elements can be made only once the library has loaded. */
-let constants: Record<"one" | "three" | "minusHalf" | "c3" | "c4", mcl.Fp>;
+let constants: Record<"one" | "three" | "minusHalf" | "c3" | "c4", Fp>;
 
 /** Compiles the WebAssembly, once. Nothing else here works until it resolves. */
 export function loadCurve(): Promise<void> {
-  return (loading ??= mcl.init(mcl.BN_SNARK1).then(() => {
-    // decodeG2 checks the order itself; otherwise isValid would do it a second time.
-    mcl.verifyOrderG2(false);
-    const c3 = squareRoot(fp(-12n), (root) => root % 2n === 0n) as mcl.Fp;
-    constants = { one: fp(1n), three: fp(3n), minusHalf: fp(P / 2n), c3, c4: mcl.div(fp(-16n), fp(3n)) };
+  return (loading ??= load().then(() => {
+    const c3 = squareRoot(fp(-12n), (root) => !isOdd(root)) as Fp;
+    constants = { one: fp(1n), three: fp(3n), minusHalf: fp(P / 2n), c3, c4: mul(fp(-16n), inv(fp(3n))) };
   }));
 }
 
-/** Returns n, which must be in (-p, p), as a field element. */
-function fp(n: bigint): mcl.Fp {
-  const element = new mcl.Fp();
-  element.setStr(n.toString(16), 16);
-  return element;
-}
-
-function valueOf(element: mcl.Fp): bigint {
-  return toBigInt(element.serialize().reverse());
-}
-
 /** Returns the square root of `square` that `wanted` picks, if it has any. */
-function squareRoot(square: mcl.Fp, wanted: (root: bigint) => boolean): mcl.Fp | undefined {
-  const [exists, root] = mcl.squareRoot(square);
-  if (!exists) return undefined;
-  return wanted(valueOf(root)) ? root : mcl.neg(root);
+function squareRoot(square: Fp, wanted: (root: Fp) => boolean): Fp | undefined {
+  const root = compute(FP_WORDS, mcl.mclBnFp_squareRoot, pass(square));
+  if (status !== 0) return undefined;
+  return wanted(root) ? root : sub(ZERO, root);
 }
 
 /** Returns the point at x whose y `wanted` picks, if the curve has any there. */
-function pointAt(x: mcl.Fp, wanted: (y: bigint) => boolean): G1 | undefined {
-  const y = squareRoot(mcl.add(mcl.mul(mcl.sqr(x), x), constants.three), wanted);
-  if (!y) return undefined;
-  const point = new mcl.G1();
-  point.setX(x);
-  point.setY(y);
-  point.setZ(constants.one);
-  return point;
+function pointAt(x: Fp, wanted: (y: Fp) => boolean): G1 | undefined {
+  const y = squareRoot(add(mul(sqr(x), x), constants.three), wanted);
+  return y && join(x, y, constants.one);
 }
 
 /** Decodes a compressed point. G1 has prime order, so being on the curve is enough. */
@@ -83,9 +105,9 @@ export function decodeG1(bytes: Uint8Array): G1 {
   const encoded = toBigInt(bytes);
   const flags = Number(encoded >> 254n);
   const x = BigInt.asUintN(254, encoded);
-  if (flags === FLAG_IDENTITY && x === 0n) return new mcl.G1();
+  if (flags === FLAG_IDENTITY && x === 0n) return IDENTITY;
   must((flags === FLAG_LESSER_Y || flags === FLAG_GREATER_Y) && x < P, "a point is badly encoded");
-  const point = pointAt(fp(x), (y) => y > P / 2n === (flags === FLAG_GREATER_Y));
+  const point = pointAt(fp(x), (y) => isAboveHalf(y) === (flags === FLAG_GREATER_Y));
   must(point !== undefined, "a point is not on the curve");
   return point;
 }
@@ -95,40 +117,40 @@ export function decodeG2(bytes: Uint8Array): G2 {
   const coordinate = (at: number) => {
     const [imaginary, real] = [toBigInt(bytes.subarray(at, at + 32)), toBigInt(bytes.subarray(at + 32, at + 64))];
     must(imaginary < P && real < P, "a point of G2 is badly encoded");
-    const element = new mcl.Fp2();
-    element.set_a(fp(real));
-    element.set_b(fp(imaginary));
-    return element;
+    return [fp(real), fp(imaginary)];
   };
-  const one = new mcl.Fp2();
-  one.setInt(1, 0);
-  const point = new mcl.G2();
-  point.setX(coordinate(0));
-  point.setY(coordinate(64));
-  point.setZ(one);
-  must(point.isValid() && point.isValidOrder(), `${toHex(bytes.subarray(0, 4))}... is not a point of G2`);
+  const point = join(...coordinate(0), ...coordinate(64), constants.one, ZERO);
+  const holds = (test: typeof mcl.mclBnG2_isValid) => call(test, pass(point)) === 1;
+  must(holds(mcl.mclBnG2_isValid) && holds(mcl.mclBnG2_isValidOrder), `${toHex(bytes.subarray(0, 4))}... is not a point of G2`);
   return point;
 }
 
 /** The Shallue-van de Woestijne map with Z = 1. */
-function mapToG1(u: mcl.Fp): G1 {
-  const { add, sub, mul, sqr, inv } = mcl;
+function mapToG1(u: Fp): G1 {
   const { one, minusHalf, c3, c4 } = constants;
   const fourUU = sqr(add(u, u));
   const [t1, t2] = [sub(one, fourUU), add(one, fourUU)];
   const t3 = inv(mul(t1, t2));
   const t4 = mul(mul(u, t1), mul(t3, c3));
-  const parity = valueOf(u) % 2n;
-  const at = (x: mcl.Fp) => pointAt(x, (y) => y % 2n === parity);
+  const odd = isOdd(u);
+  const at = (x: Fp) => pointAt(x, (y) => isOdd(y) === odd);
   // The map is built so that one of the three is always on the curve.
   return (at(sub(minusHalf, t4)) ?? at(add(minusHalf, t4)) ?? at(add(one, mul(c4, sqr(mul(sqr(t2), t3)))))) as G1;
 }
 
+/** `expand_message_xmd` of RFC 9380, for 96 bytes and a domain of at most 255. */
+function expand(message: Uint8Array, domain: string): Uint8Array {
+  const suffix = concat([toBytes(domain), Uint8Array.of(domain.length)]);
+  const first = hash(new Uint8Array(64), message, Uint8Array.of(0, 96, 0), suffix);
+  let last: Uint8Array = new Uint8Array(first.length);
+  return concat([1, 2, 3].map((n) => (last = hash(first.map((byte, i) => byte ^ (last[i] as number)), Uint8Array.of(n), suffix))));
+}
+
 /** `hash_to_curve` of RFC 9380. */
 export function hashToG1(message: Uint8Array, domain: string): G1 {
-  const wide = expand_message_xmd(message, domain, 96, sha256);
+  const wide = expand(message, domain);
   const half = (at: number) => mapToG1(fp(toBigInt(wide.subarray(at, at + 48)) % P));
-  return mcl.add(half(0), half(48));
+  return plus(half(0), half(48));
 }
 
 /** Hashes the parts' concatenation to a scalar that is never 0. */
@@ -147,31 +169,30 @@ export type Term = readonly [bigint, G1];
 
 /** Returns minus point. */
 export function negate(point: G1): G1 {
-  return mcl.neg(point);
+  const negated = point.slice();
+  negated.set(sub(ZERO, point.subarray(FP_WORDS, 2 * FP_WORDS)), FP_WORDS);
+  return negated;
 }
 
-/** The library keeps the terms of one sum on its fixed stack. */
-const MAX_TERMS = 256;
+/** So many terms take a slow phone about 30 ms. */
+const MAX_TERMS = 64;
 
 /** Adds up a few terms. */
 export const sum = (terms: readonly Term[]): G1 => atOnce(sumInSteps(terms));
 
 /** Adds up terms. */
 export function* sumInSteps(terms: readonly Term[]): Steps<G1> {
-  let total = new mcl.G1();
+  let total: G1 = IDENTITY;
   const weighted: Term[] = [];
   for (const term of terms) {
-    if (term[0] === 1n) total = mcl.add(total, term[1]);
+    if (term[0] === 1n) total = plus(total, term[1]);
     else weighted.push(term);
   }
   for (let at = 0; at < weighted.length; at += MAX_TERMS) {
     const some = weighted.slice(at, at + MAX_TERMS);
-    const scalars = some.map(([weight]) => {
-      const scalar = new mcl.Fr();
-      scalar.setStr(((weight < 0n ? -weight : weight) % R).toString(16), 16);
-      return scalar;
-    });
-    total = mcl.add(total, mcl.mulVec(some.map(([weight, point]) => (weight < 0n ? mcl.neg(point) : point)), scalars));
+    const scalars = some.map(([weight]) => compute(LIMBS, mcl.mclBnFr_mul, pass(limbsOf((weight < 0n ? -weight : weight) % R, LIMBS)), pass(INTO_FR)));
+    const points = some.map(([weight, point]) => (weight < 0n ? negate(point) : point));
+    total = plus(total, compute(G1_WORDS, mcl.mclBnG1_mulVec, points.map(pass)[0] as number, scalars.map(pass)[0], some.length));
     yield;
   }
   return total;
@@ -179,27 +200,29 @@ export function* sumInSteps(terms: readonly Term[]): Steps<G1> {
 
 // Lines live in WebAssembly memory, which the garbage collector does not manage.
 const abandonedLines = new FinalizationRegistry<Lines>((lines) => {
-  lines.destroy();
+  mcl.free(lines);
 });
 
 /** Prepares point for pairings. The lines are valid for as long as owner lives. */
 export function prepare(point: G2, owner: object): Lines {
-  const lines = new mcl.PrecomputedG2(point);
+  const lines = mcl.malloc(8 * mcl.mclBn_getUint64NumToPrecompute());
+  call(mcl.mclBn_precomputeG2, lines, pass(point));
   abandonedLines.register(owner, lines);
   return lines;
 }
 
 /** Reports whether the product of the pairings is 1. */
 export function* pairingsCancel(pairs: readonly (readonly [G1, Lines])[]): Steps<boolean> {
-  let product = new mcl.GT();
-  product.setInt(1);
+  let product = join(constants.one, ...Array<Fp>(11).fill(ZERO));
   // Two loops at a time share their squarings.
-  const left = pairs.filter(([point]) => !point.isZero());
+  const left = pairs.filter(([point]) => point.subarray(2 * FP_WORDS, 2 * FP_WORDS + LIMBS).some((limb) => limb !== 0));
   for (let first = left.pop(); first; first = left.pop()) {
     const second = left.pop();
-    const loop = second ? mcl.precomputedMillerLoop2(...first, ...second) : mcl.precomputedMillerLoop(...first);
-    product = mcl.mul(product, loop);
+    const loop = second
+      ? compute(GT_WORDS, mcl.mclBn_precomputedMillerLoop2, pass(first[0]), first[1], pass(second[0]), second[1])
+      : compute(GT_WORDS, mcl.mclBn_precomputedMillerLoop, pass(first[0]), first[1]);
+    product = compute(GT_WORDS, mcl.mclBnGT_mul, pass(product), pass(loop));
     yield;
   }
-  return mcl.finalExp(product).isOne();
+  return call(mcl.mclBnGT_isOne, pass(compute(GT_WORDS, mcl.mclBn_finalExp, pass(product)))) === 1;
 }

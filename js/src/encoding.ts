@@ -103,6 +103,13 @@ export function repeat<T>(n: number, item: () => T): T[] {
   return items;
 }
 
+/** Encodes a key as Reader.near reads it. */
+export function near(key: Uint8Array, base: Uint8Array): Uint8Array {
+  const prefix = shared(key, base);
+  const rest = key.length - prefix;
+  return concat([varint(4 * prefix + Math.min(rest, 3)), ...(rest < 3 ? [] : [varint(rest - 3)]), key.subarray(prefix)]);
+}
+
 /** Encodes a `varint`. */
 export function varint(n: number): Uint8Array {
   const out: number[] = [];

@@ -1,17 +1,23 @@
 // Proofs about many keys.
 
 import type { KeyAnswer, Part } from "./answers.js";
-import type { Span } from "./bytes.js";
-import type { G1 } from "./curve.js";
-import { Reader } from "./encoding.js";
+import { concat, type Span } from "./bytes.js";
+import { decodeG1, type G1, G1_BYTES } from "./curve.js";
+import { near, Reader, varint } from "./encoding.js";
 import { must } from "./errors.js";
 import { parseList } from "./options.js";
-import { MAX_PROOF_BYTES, readCell, readG1 } from "./proof.js";
+import { ABSENCE, MAX_PROOF_BYTES, readCell, RECORD } from "./proof.js";
 import type { Claim, Scheme } from "./scheme.js";
 import { mapInSteps, type Steps } from "./steps.js";
 
 const MANY = 0x16;
 const MAX_KEYS = 1024;
+
+/** A key's answer. `alone` returns the proof about that key alone, which is all within the proof about many. */
+export interface ShownKey {
+  answer: KeyAnswer;
+  alone: () => Uint8Array;
+}
 
 /** Returns what map has for name, after reading it if this is the first time. */
 function once<T>(map: Map<string, T>, name: string, read: () => T): T {
@@ -21,33 +27,43 @@ function once<T>(map: Map<string, T>, name: string, read: () => T): T {
 }
 
 /** Makes every check of a proof about keys but those of its openings. */
-function* readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Array): Steps<{ claim: Claim; answer: KeyAnswer }[]> {
+function* readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Array): Steps<(ShownKey & { claim: Claim })[]> {
   must(keys.length >= 1 && keys.length <= MAX_KEYS, "a proof is about 1 to 1,024 keys");
   const r = new Reader(proof, MAX_PROOF_BYTES);
   must(r.u8() === MANY, "this is not a proof about many keys of version 1");
   // What depends only on a position's first digits comes with the first key under them.
-  const points = new Map<string, G1>();
+  const points = new Map<string, { bytes: Uint8Array; point: G1 }>();
   const deeds = new Map<string, Span>();
   const shown = yield* mapInSteps(keys, (key) => {
     const position = scheme.readPosition(r);
     const digits = scheme.digits(position);
-    const a: G1[] = [];
+    const [a, encoded]: [G1[], Uint8Array[]] = [[], []];
+    const readPoint = (name: string) => {
+      const { bytes, point } = once(points, name, () => {
+        const bytes = r.fixed(G1_BYTES);
+        return { bytes, point: decodeG1(bytes) };
+      });
+      encoded.push(bytes);
+      return point;
+    };
     const readLevels = (levels: number) => {
-      while (a.length < levels) a.push(once(points, digits.slice(0, a.length + 1).join(), () => readG1(r)));
+      while (a.length < levels) a.push(readPoint(digits.slice(0, a.length + 1).join()));
     };
     readLevels(scheme.top.length);
     const deed = once(deeds, `${position.shard}`, () => ({ lo: r.near(key), hi: r.near(key) }));
     readLevels(scheme.levels);
-    const b = once(points, `B ${digits.join()}`, () => readG1(r));
-    return readCell(r, scheme, key, r.bool(), { ...position, deed, opening: { a, b } });
+    const [b, present, start] = [readPoint(`B ${digits.join()}`), r.bool(), r.offset];
+    const [cell, end] = [readCell(r, scheme, key, present, { ...position, deed, opening: { a, b } }), r.offset];
+    const alone = () => concat([Uint8Array.of(present ? RECORD : ABSENCE), varint(position.shard), varint(position.slot), ...encoded, near(deed.lo, key), near(deed.hi, key), proof.subarray(start, end)]);
+    return { ...cell, alone };
   });
   r.end();
   return shown;
 }
 
 /** Checks parts, each about some of keys, with one pairing check. It returns their answers by index. */
-export function* checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[], parts: readonly Part[]): Steps<Map<number, KeyAnswer>> {
-  const answers = new Map<number, KeyAnswer>();
+export function* checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[], parts: readonly Part[]): Steps<Map<number, ShownKey>> {
+  const answers = new Map<number, ShownKey>();
   const claims: Claim[] = [];
   for (const part of parseList("the parts", parts)) {
     const indexes = parseList("a part's indexes", part.indexes);
@@ -56,8 +72,8 @@ export function* checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[
       must(key !== undefined, "a proof is about a key that was not asked for");
       return key;
     });
-    for (const [j, { claim, answer }] of (yield* readMany(scheme, asked, part.proof)).entries()) {
-      answers.set(indexes[j] as number, answer);
+    for (const [j, { claim, ...shown }] of (yield* readMany(scheme, asked, part.proof)).entries()) {
+      answers.set(indexes[j] as number, shown);
       must(claims.push(claim) === answers.size, "a key has two proofs");
     }
   }

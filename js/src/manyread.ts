@@ -6,14 +6,14 @@ import { decodeG1 } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { NoAnswerError } from "./errors.js";
 import { afterHead, type Connection } from "./http.js";
-import { checkParts, readParts } from "./many.js";
+import { checkParts, readParts, type ShownKey } from "./many.js";
 import type { Nodes } from "./nodes.js";
 import { choked, inPieces } from "./parallel.js";
 import type { Scheme } from "./scheme.js";
 import { inSlices } from "./steps.js";
 
-/** Keys in one request. Larger sums are a little cheaper for each key, but checking one freezes a page. */
-const REQUEST_KEYS = 256;
+/** Keys in one request. Larger sums are a little cheaper for each key, but the check of the last one must wait for all its bytes. */
+const REQUEST_KEYS = 128;
 
 /** One call of `Client.getMany`. */
 export class ManyRead {
@@ -26,6 +26,8 @@ export class ManyRead {
     private readonly header: Header,
     private readonly keys: readonly Uint8Array[],
     private readonly signal: AbortSignal | undefined,
+    /** Hears of each key, by its index, as soon as that is proven. */
+    private readonly onProven?: (i: number, shown: ShownKey) => void,
   ) {}
 
   async run(): Promise<{ answers: KeyAnswer[]; parts: Part[] }> {
@@ -65,7 +67,10 @@ export class ManyRead {
     r.end();
     const answers = await inSlices(checkParts(this.scheme, decodeG1(this.header.root), keys, parts), node.signal);
     const original = (i: number) => indexes[i] as number;
-    for (const [i, answer] of answers) this.answers[original(i)] = answer;
+    for (const [i, shown] of answers) {
+      this.answers[original(i)] = shown.answer;
+      this.onProven?.(original(i), shown);
+    }
     for (const part of parts) this.parts.push({ indexes: part.indexes.map(original), proof: part.proof });
     return indexes.filter((_, i) => !answers.has(i));
   }

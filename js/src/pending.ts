@@ -38,6 +38,8 @@ export interface Pending {
   doubt?: string;
   /** The deletes of a range share this, and go on waiting for their turns as long as some are decided. */
   bulk?: { decidedAt: number };
+  /** It is called when the write has ended, if its caller waits for no other. */
+  done?: () => void;
 }
 
 /** A transaction that is under way. Each of its operations is retried as a write is, and they share one ticket and their doubt. */

@@ -10,8 +10,8 @@ import type { Claim, Move, Opening, Scheme } from "./scheme.js";
 
 export const MAX_PROOF_BYTES = 8 << 20;
 
-const RECORD = 0x11;
-const ABSENCE = 0x12;
+export const RECORD = 0x11;
+export const ABSENCE = 0x12;
 const SHARD = 0x14;
 const CHANGES = 0x15;
 const MAX_MOVES = 1 << 16;

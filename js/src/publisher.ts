@@ -128,6 +128,8 @@ export class Publisher {
   private readonly largeTurns: LargeTurns;
   private readonly dates: Dates;
   private readonly courier: Courier;
+  /** The single writes that have been made since the running code began, and the end of their delivery. */
+  private company: { pending: Pending[]; delivered: Promise<void> } | undefined;
   private firstRoot: Promise<unknown> | undefined;
 
   private constructor(
@@ -157,12 +159,12 @@ export class Publisher {
 
   /** Writes one record, and waits for the outcome. */
   async put(key: BytesOrText, value: BytesOrText, options: WriteOptions = {}): Promise<WriteResult> {
-    return (await this.write([{ ...parseOptions(options, WRITE_OPTIONS), key, value }]))[0] as WriteResult;
+    return this.sendOne({ ...parseOptions(options, WRITE_OPTIONS), key, value });
   }
 
   /** Removes one record, and waits for the outcome. */
   async delete(key: BytesOrText, options: WriteOptions = {}): Promise<WriteResult> {
-    return (await this.write([{ ...parseOptions(options, WRITE_OPTIONS), key, delete: true }]))[0] as WriteResult;
+    return this.sendOne({ ...parseOptions(options, WRITE_OPTIONS), key, delete: true });
   }
 
   /**
@@ -216,14 +218,42 @@ export class Publisher {
     return pending.map((p) => this.resultOf(p, now));
   }
 
+  /** Writes that are made together travel as those of one call do, but each ends by itself. */
+  private sendOne(write: Write): Promise<WriteResult> {
+    const p = pendingOf(new Ticket(this.signer, ...parseWrite(write)));
+    if (!this.allows(p)) return Promise.resolve(this.resultOf(p));
+    if (!this.company || this.company.pending.length === MAX_GROUP_WRITES) {
+      const pending: Pending[] = [];
+      const delivered = Promise.resolve().then(async () => {
+        this.company = undefined;
+        await this.ready();
+        await this.dates.during(() => this.deliver(pending));
+      });
+      this.company = { pending, delivered };
+    }
+    const { pending, delivered } = this.company;
+    pending.push(p);
+    return new Promise((resolve, reject) => {
+      p.done = () => {
+        p.done = undefined;
+        resolve(this.resultOf(p));
+      };
+      delivered.catch(reject);
+    });
+  }
+
+  /** Reports whether any node would take a write, and otherwise notes why not. */
+  private allows(p: Pending): boolean {
+    this.closing.signal.throwIfAborted();
+    const refusal = this.rights.refusal(p.ticket.content);
+    p.last = refusal ?? (p.ticket.foreign ? FOREIGN_ID : p.last);
+    return !refusal;
+  }
+
   /** Refuses at once what no node would take, and returns the rest when that can be sent. */
   private async admit(pending: Pending[]): Promise<Pending[]> {
     this.closing.signal.throwIfAborted();
-    const admitted = pending.filter((p) => {
-      const refusal = this.rights.refusal(p.ticket.content);
-      p.last = refusal ?? (p.ticket.foreign ? FOREIGN_ID : p.last);
-      return !refusal;
-    });
+    const admitted = pending.filter((p) => this.allows(p));
     if (admitted.length > 0) await this.ready();
     return admitted;
   }
@@ -267,7 +297,7 @@ export class Publisher {
 
   private async pursue(p: Pending): Promise<void> {
     await this.courier.pursue(p);
-    if (!p.outlastsId || p.ticket.proven.outcome !== "expired") return;
+    if (!p.outlastsId || p.ticket.proven.outcome !== "expired") return p.done?.();
     // Nothing can come of the old id, so it is safe to go on under a new one.
     [p.ticket, p.outlastsId, p.hopeless, p.doubt] = [new Ticket(this.signer, p.ticket.content), false, false, undefined];
     await this.deliver([p]);

@@ -72,13 +72,24 @@ export class Scheme {
   readonly top: readonly number[];
   private readonly lower: readonly number[];
   private readonly lcm: bigint;
-  private readonly bLines: Lines;
-  private readonly oneLines: Lines;
-  private readonly aLines: readonly Lines[];
+  /** Those of [b]_2, of [1]_2, and then of each level's point. */
+  private readonly lines: Lines[] = [];
   private readonly movedBases = new Map<number, G1>();
 
   /** Reads a registry key from its id to its last point of G2. */
-  constructor(r: Reader) {
+  static *read(r: Reader): Steps<Scheme> {
+    const scheme = new Scheme(r);
+    const b = r.fixed(G2_BYTES);
+    const a = r.list("points", () => r.fixed(G2_BYTES), scheme.levels + 1);
+    must(a.length === scheme.levels + 1, "the verifying key does not fit the shape");
+    must(new Set([G2_GENERATOR_HEX, toHex(b), ...a.map(toHex)]).size === a.length + 2, "the verifying key repeats a point");
+    const points = yield* mapInSteps([b, fromHex(G2_GENERATOR_HEX), ...a], decodeG2);
+    points.splice(2, 1); // No check needs the first of a.
+    scheme.lines.push(...(yield* mapInSteps(points, (point) => prepare(point, scheme))));
+    return scheme;
+  }
+
+  private constructor(r: Reader) {
     const radices = () => {
       const read = r.list("radices", () => r.varint("a radix", MAX_RADIX), MAX_LEVELS);
       must(read.length > 0 && read.every((radix) => radix >= 2), "the registry key's shape is too small");
@@ -91,14 +102,6 @@ export class Scheme {
     this.slots = product(this.lower);
     this.lcm = 1n;
     for (let n = 2n; n < Math.max(...this.top, ...this.lower); n++) this.lcm *= n / gcd(this.lcm, n);
-
-    const b = r.fixed(G2_BYTES);
-    const a = r.list("points", () => r.fixed(G2_BYTES), this.levels + 1);
-    must(a.length === this.levels + 1, "the verifying key does not fit the shape");
-    must(new Set([G2_GENERATOR_HEX, toHex(b), ...a.map(toHex)]).size === a.length + 2, "the verifying key repeats a point");
-    this.bLines = prepare(decodeG2(b), this);
-    this.oneLines = prepare(decodeG2(fromHex(G2_GENERATOR_HEX)), this);
-    this.aLines = a.map(decodeG2).slice(1).map((point) => prepare(point, this));
   }
 
   /** Reads a shard and a slot, and checks their ranges (condition 2). */
@@ -179,8 +182,7 @@ export class Scheme {
   /** Reports whether opening opens rest to nothing. byDigit is each A_i with its digit. */
   private *holds(rest: G1, byDigit: readonly Term[], { a, b }: Opening): Steps<boolean> {
     const left = negate(yield* sumInSteps([[this.lcm, rest], ...byDigit]));
-    const levels = a.map((point, i) => [point, nth(this.aLines, i)] as const);
-    return yield* pairingsCancel([[left, this.bLines], [b, this.oneLines], ...levels]);
+    return yield* pairingsCancel([left, b, ...a].map((point, i) => [point, nth(this.lines, i)] as const));
   }
 }
 

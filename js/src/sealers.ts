@@ -1,7 +1,8 @@
 // Who may sign which epochs: the founding sealers and their successions.
 
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { concat, equal, hash, toBytes, toHex } from "./bytes.js";
+import { Point } from "@noble/ed25519";
+import { sha512 } from "@noble/hashes/sha2.js";
+import { concat, equal, hash, toBigInt, toBytes, toHex } from "./bytes.js";
 import { list, type Reader } from "./encoding.js";
 import { must } from "./errors.js";
 
@@ -10,8 +11,8 @@ export const SIGNATURE_BYTES = 64;
 const MAX_SEALERS = 15;
 const MAX_SUCCESSIONS = 1024;
 
-// The library's default table for the base point takes longer to build than a dozen checks.
-ed25519.Point.BASE.precompute(1);
+/** The order of Ed25519's base point. */
+const ORDER = Point.CURVE().n;
 
 /** A signature by the sealer at an index. */
 export interface Signature {
@@ -30,9 +31,26 @@ export interface Succession {
   encoded: Uint8Array;
 }
 
-/** Reports whether signature is good under RFC 8032. */
+const littleEndian = (bytes: Uint8Array) => toBigInt(Uint8Array.from(bytes).reverse());
+
+function pointOf(bytes: Uint8Array): Point | undefined {
+  try {
+    return Point.fromBytes(bytes, false);
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * Reports whether signature is good under RFC 8032, section 5.1.7, and its key is not of small order. The library's own
+ * check first builds a table for the base point, which would freeze a phone for as long as a dozen checks take.
+ */
 export function signs(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
-  return ed25519.verify(signature, message, publicKey, { zip215: false });
+  const [encodedR, s] = [signature.subarray(0, PUBLIC_KEY_BYTES), littleEndian(signature.subarray(PUBLIC_KEY_BYTES))];
+  const [a, r] = [pointOf(publicKey), pointOf(encodedR)];
+  if (signature.length !== SIGNATURE_BYTES || !a || !r || s >= ORDER || a.isSmallOrder()) return false;
+  const k = littleEndian(sha512(concat([encodedR, publicKey, message]))) % ORDER;
+  return r.add(a.multiplyUnsafe(k)).add(Point.BASE.negate().multiplyUnsafe(s)).clearCofactor().is0();
 }
 
 /** Reads `sealers`. */

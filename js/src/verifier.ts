@@ -72,7 +72,7 @@ export class Verifier {
     const r = new Reader(bytes, MAX_REGISTRY_KEY_BYTES);
     r.magic("shardroot key 1\n");
     await loadCurve();
-    const scheme = new Scheme(r);
+    const scheme = await inSlices(Scheme.read(r));
     const founders = readSealers(r);
     const lineage = new Lineage(r.since(0), founders).extend(readSuccessions(r));
     r.end();
@@ -129,7 +129,7 @@ export class Verifier {
     const asked = parseList("the keys", keys).map(toBytes);
     const answers = yield* checkParts(this.scheme, decodeG1(root), asked, parts);
     must(answers.size === asked.length, `${asked.length - answers.size} of the keys have no proof`);
-    return asked.map((_, i) => answers.get(i) as KeyAnswer);
+    return asked.map((_, i) => answers.get(i)?.answer as KeyAnswer);
   }
 
   /** Checks a whole range proof: one that ends complete or at the question's limit. */

@@ -230,7 +230,9 @@ test("reads of large values wait for a silent seed together", async (t) => {
   await assert.rejects(get(), NoAnswerError);
   let [requests, ended, most] = [0, 0, 0];
   treat = () => new Promise(() => (most = Math.max(most, ++requests - ended)));
-  await Promise.all(Array.from({ length: 16 }, () => assert.rejects(get(), NoAnswerError).then(() => ended++)));
+  // Reads that were made together would share one request.
+  const apart = (_, i) => new Promise((resolve) => setTimeout(resolve, i)).then(get);
+  await Promise.all(Array.from({ length: 16 }, apart).map((read) => assert.rejects(read, NoAnswerError).then(() => ended++)));
   assert.equal(most, 16);
 });
 

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { build } from "esbuild";
 import * as library from "shardroot";
+import { trimMcl } from "../scripts/trim-mcl.js";
 import { PACKAGE, readVectors, REPOSITORY, scratchFolder, VECTOR_FILES } from "./support/files.js";
 import { answerVectors } from "./support/vectors.js";
 
@@ -21,17 +22,18 @@ for (const name of VECTOR_FILES) {
 test("values.json", async () => {
   const outfile = join(scratchFolder(), "internals.mjs");
   const contents = ["verifier", "proof", "curve"].map((name) => `export * from "./src/${name}.js";`).join("");
-  await build({ stdin: { contents, resolveDir: PACKAGE }, bundle: true, format: "esm", outfile });
+  await build({ stdin: { contents, resolveDir: PACKAGE }, bundle: true, format: "esm", outfile, plugins: [trimMcl] });
   const internals = await import(pathToFileURL(outfile));
   const file = readVectors("values.json");
   const { scheme } = await internals.Verifier.create(fromHex(file.registry_key));
   for (const { name, key, proofs, want } of file.vectors) {
     const { claim } = internals.readKeyProof(scheme, fromHex(key), fromHex(proofs[0]));
     const [h, g, d] = [scheme.slotBase(claim), scheme.deedBase(claim.shard), scheme.deed(claim.deed)];
-    const point = (hex) => internals.decodeG1(fromHex(hex)).getStr();
+    // A point has its z in the words 24 to 31, which is zero in the identity.
+    const is = (point, hex) => internals.sum([[1n, point], [1n, internals.negate(internals.decodeG1(fromHex(hex)))]]).subarray(24, 32).every((word) => word === 0);
     assert.deepEqual(
-      { name, h: h.getStr(), g: g.getStr(), v: claim.digest, d },
-      { name, h: point(want.h), g: point(want.g), v: BigInt("0x" + want.v), d: BigInt("0x" + want.d) },
+      { name, h: is(h, want.h), g: is(g, want.g), swapped: is(h, want.g), v: claim.digest, d },
+      { name, h: true, g: true, swapped: false, v: BigInt("0x" + want.v), d: BigInt("0x" + want.d) },
     );
   }
 });
