@@ -17,6 +17,18 @@ shape() {
 			: "${RATES:=2000}" "${BACKFILL_RATE:=500000}"
 		fi
 		;;
+	large-values)
+		: "${NODES:=3}" "${SHARDS:=64}" "${PAGE_RECORDS:=48}" "${RECORDS:=400000}" "${RATES:=10000}"
+		load_flags=(--value-bytes 4096)
+		;;
+	ascending) # All inserts go to the end of one shard, which keeps splitting.
+		: "${NODES:=3}" "${SHARDS:=16}" "${SLOTS:=4096}" "${PAGE_RECORDS:=128}" "${RECORDS:=500000}" "${RATES:=15000}"
+		load_flags=(--keys ascending)
+		;;
+	old-reads)
+		: "${NODES:=3}" "${SHARDS:=128}" "${PAGE_RECORDS:=48}" "${RECORDS:=1000000}" "${RATES:=15000}"
+		load=old-reads load_flags=(--reads-per-write "${READS_PER_WRITE:-1}")
+		;;
 	hot-shard)
 		: "${SHARDS:=1}" "${MAX_SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${DURATION:=30s}"
 		load=hot-shard
@@ -45,7 +57,7 @@ shape() {
 		server_flags=(--cores 1)
 		;;
 	*)
-		echo "there is no shape $1; want plain, six-core, read-heavy, backfill, dense, lean, full, crowd, small or hot-shard" >&2
+		echo "there is no shape $1; want plain, six-core, read-heavy, backfill, large-values, ascending, old-reads, dense, lean, full, crowd, small or hot-shard" >&2
 		exit 2
 		;;
 	esac
