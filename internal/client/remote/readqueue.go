@@ -72,6 +72,7 @@ type readQueue struct {
 	oldest  atomic.Int64 // when the first of reads came, or zero
 
 	widened         int // the requests beyond minWindow that the node has earned
+	excused         int // the replies that are still owed from before it last narrowed
 	quickest, usual time.Duration
 
 	gathering bool          // a sender is waiting for more reads
@@ -159,9 +160,12 @@ func (q *readQueue) observe(took time.Duration, most int) {
 	defer q.mu.Unlock()
 	q.quickest = min(took, cmp.Or(q.quickest, took)+quickestCreep)
 	q.usual += (took - q.usual) / usualReplies
-	if took > 2*q.quickest+windowSlack {
-		q.widened = max(q.widened-1, 0)
-	} else if len(q.reads) > 0 && q.senders >= minWindow+q.widened {
+	q.excused--
+	switch slow := took > 2*q.quickest+windowSlack; {
+	case slow && q.excused < 0:
+		// One stall makes all the requests on their way slow, and its backlog needs the window.
+		q.widened, q.excused = q.widened/2, q.requests
+	case !slow && len(q.reads) > 0 && q.senders >= minWindow+q.widened:
 		q.widened = min(q.widened+1, most-minWindow)
 	}
 }

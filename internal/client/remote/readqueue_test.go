@@ -50,6 +50,20 @@ func TestTheWindowOfLatestReadsFollowsLatency(t *testing.T) {
 	}
 }
 
+func TestOneStallOnlyHalvesTheWindow(t *testing.T) {
+	const most = 43
+	q := &readQueue{reads: []KeyRead{{Query: new(httpwire.Query)}}, senders: most, widened: most - minWindow, quickest: time.Millisecond}
+	for _, want := range []int{23, 13, 8} {
+		for q.requests = q.window(&q.reads[0], most); q.requests > 0; {
+			q.end()
+			q.observe(2*windowSlack, most)
+		}
+		if got := q.window(&q.reads[0], most); got != want {
+			t.Errorf("got a window of %d after a slow round trip, want %d", got, want)
+		}
+	}
+}
+
 func TestPatientReadsOfABusyQueueTravelTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, n := new(Batcher), new(Node)
