@@ -19,7 +19,7 @@ def main(folder: str, limit_ms: float) -> None:
     reads = sorted(r for r in reads if r[3][1] == "1")
     reads = [r for r in reads if r[0] > reads[0][0] + 3e6]
     spent, worst, phases = collections.Counter(), collections.Counter(), collections.Counter()
-    slow = hedged = 0
+    slow, hedged, at_node = 0, 0, []
     for each in steps.values():
         each.sort()
 
@@ -29,9 +29,8 @@ def main(folder: str, limit_ms: float) -> None:
     for due, done, _, (started, _), _, key in reads:
         requests = [s for s in between(key, int(started), done) if s[2] == "request"]
         hedged += len({r[3][0] for r in requests}) > 1
-        if done - due < limit_ms * 1000 or not requests:
+        if not requests:
             continue
-        slow += 1
         parts = collections.Counter({"the load machine, before": int(started) - due, "the client's queue": requests[0][0] - int(started)})
         served = [s for s in between(key, *requests[0][:2]) if s[2] != "request"]
         served = [s for s in served if s[4] == served[0][4]]
@@ -42,6 +41,10 @@ def main(folder: str, limit_ms: float) -> None:
             parts[name] += max(0, min(ended, done) - max(began, at))
             at = min(max(at, ended), done)
         parts["the reply, and the load machine after"] += done - at
+        at_node.append(at - requests[0][0])
+        if done - due < limit_ms * 1000:
+            continue
+        slow += 1
         spent.update(parts)
         worst[parts.most_common(1)[0][0]] += 1
         if served:
@@ -49,6 +52,7 @@ def main(folder: str, limit_ms: float) -> None:
     times = sorted(r[1] - r[0] for r in reads)
     print(f"{len(reads)} reads, {100 * slow / len(reads):.2f}% slow, {100 * hedged / len(reads):.2f}% hedged; ms at 50, 90, 99, 99.9%:",
           [times[int(q * len(times))] / 1000 for q in (0.5, 0.9, 0.99, 0.999)])
+    print("From the request to its proof:", [sorted(at_node)[int(q * len(at_node))] / 1000 for q in (0.5, 0.9, 0.99, 0.999)])
     for name, us in spent.most_common():
         print(f"{100 * us / sum(spent.values()):5.1f}% of their time, and most of it for {worst[name]:5}: {name}")
     print("By tenths of a second from 50 ms before the notice:", [phases[i] for i in range(11)])
