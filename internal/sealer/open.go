@@ -149,6 +149,11 @@ func (s *Sealer) wireEpochs(key *verify.RegistryKey) {
 	s.signing = signing.New(s.signer)
 	s.chronicler = chronicler.New(s.env, s.Self, s.signer)
 	s.views = view.NewBuilder(s.env, key.Params(), s.Deeds)
+	s.views.Share(s.Self, func(m *wire.Openings) {
+		if s.current {
+			s.broadcast(m)
+		}
+	})
 	s.home = home.New(s.env, home.Config{
 		Settings: &s.Settings, Signer: s.Signer, Origin: key.Origin(), MaxConnections: s.MaxConnections,
 		Seats: s.Seats.Seats, SeatsSignature: s.amendments.SeatsSignature, Time: s.clock.Estimate,

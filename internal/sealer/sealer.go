@@ -122,6 +122,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	case *wire.RootSignature:
 		s.stirred = true
 		s.doSigning(from, s.signing.Hear(m, s.env.Now()))
+	case *wire.Openings:
+		s.views.Hear(m)
 	case *wire.CheckInRequest:
 		answer := s.clock.Answer(m)
 		if s.current {

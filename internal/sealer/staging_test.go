@@ -8,7 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// So many shards have their cuts staged. The stand-ins check each notice against its root.
+// So many shards have their cuts staged, and their openings divided among the sealers. The stand-ins check each notice against its root.
 func TestSealsOfManyShardsAreShortAndSurviveTheirLeaders(t *testing.T) {
 	t.Parallel()
 	const shards = 1100

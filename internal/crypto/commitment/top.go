@@ -212,3 +212,40 @@ func (t *Top) Open(shards []uint32) []Opening {
 	}
 	return openings
 }
+
+// Flatten returns the points of the openings of some shards, without the A's that one shares with the one before.
+func (t *Top) Flatten(shards []uint32, openings []Opening) []Point {
+	points := make([]Point, 0, (1+len(t.levels))*len(shards))
+	for n, o := range openings {
+		points = append(append(points, o.A[t.sharedLevels(shards, n):]...), o.B)
+	}
+	return points
+}
+
+// Unflatten undoes Flatten. It returns nil if the points are too few or too many.
+func (t *Top) Unflatten(shards []uint32, points []Point) []Opening {
+	m := len(t.levels)
+	openings, a := make([]Opening, len(shards)), make([]Point, m*len(shards))
+	for n := range openings {
+		o, shared := &openings[n], t.sharedLevels(shards, n)
+		if len(points) <= m-shared {
+			return nil
+		}
+		o.A = a[n*m:][:m:m]
+		copy(o.A[:shared], a[max(0, n-1)*m:])
+		points = points[copy(o.A[shared:], points):]
+		o.B, points = points[0], points[1:]
+	}
+	if len(points) > 0 {
+		return nil
+	}
+	return openings
+}
+
+// sharedLevels returns at how many levels the n'th of shards lies under the same node as the one before.
+func (t *Top) sharedLevels(shards []uint32, n int) (shared int) {
+	for n > 0 && shared < len(t.levels) && int(shards[n])/t.levels[shared].under == int(shards[n-1])/t.levels[shared].under {
+		shared++
+	}
+	return shared
+}

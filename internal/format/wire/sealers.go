@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
@@ -11,7 +13,7 @@ import (
 
 func init() {
 	register(80, &Consensus{}, &Relay{}, &RootSignature{}, &RootsRequest{}, &RootsReply{}, &TableRequest{}, &TableReply{},
-		&CheckInRequest{}, &CheckIn{}, &UnawareRequest{}, &Unaware{})
+		&CheckInRequest{}, &CheckIn{}, &UnawareRequest{}, &Unaware{}, &Openings{})
 }
 
 // A LogPosition names an entry of the log of a release without keepers.
@@ -176,6 +178,20 @@ func (r *RootSignature) Walk(c *codec.C) {
 	r.Signature.Walk(c)
 	r.OfStatement.Walk(c)
 	c.Bool(&r.Ask)
+}
+
+// Openings are the top openings of a stretch of shard numbers under a root, which need not be committed yet.
+type Openings struct {
+	Root    Hash
+	Stretch uint32
+	Points  []bn254.G1Affine // as commitment.Top.Flatten gives them
+}
+
+// Walk implements codec.Walker.
+func (o *Openings) Walk(c *codec.C) {
+	o.Root.Walk(c)
+	codec.Uint(c, &o.Stretch)
+	codec.Each(c, &o.Points, (*codec.C).Point)
 }
 
 // A RootsRequest asks for a run of the root log.

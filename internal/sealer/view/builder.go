@@ -44,6 +44,7 @@ type Builder struct {
 	sealed, foreseen *Epoch
 	built, shown     *Epoch // the newest of those that are committed
 	building         bool
+	sharing          sharing
 }
 
 // NewBuilder takes the deed keys of the opening key's manifest.
@@ -84,7 +85,7 @@ func (b *Builder) Build(wanted func(*ledger.State) []uint32, done func()) {
 			previous = &Epoch{View: &View{Top: commitment.NewTop(b.params, b.deeds)}}
 		}
 		view = Derive(b.env, previous.View, next.State.Shards)
-		view.openings = view.Open(b.env, shards)
+		view.openings = b.sharing.open(b.env, view, next.State, shards)
 	}, func() {
 		// The ledger moves the root by deltas, and the view adds it up afresh.
 		if view.Top.Root() != next.State.Sum {

@@ -15,7 +15,7 @@ import (
 )
 
 // openStretch is how many neighbouring shard numbers one core opens at a time.
-const openStretch = 256
+const openStretch = 128
 
 // A View is one epoch as lookups and notices see it. It does not change.
 type View struct {
@@ -55,7 +55,11 @@ func Derive(env machine.Env, from *View, shards []*ledger.Shard) *View {
 		return used
 	})
 	byKey := sync.OnceValue(func() []*ledger.Shard { return slices.DeleteFunc(slices.Clone(byStart()), (*ledger.Shard).Absorbed) })
-	return &View{Shards: shards, Top: from.Top.UpdateOn(env.Parallel, changes), byKey: byKey, byStart: byStart}
+	v := &View{Shards: shards, Top: from.Top.UpdateOn(env.Parallel, changes), byKey: byKey, byStart: byStart}
+	if v.Top == from.Top {
+		v.openings = from.openings
+	}
+	return v
 }
 
 // TopChange returns the change that puts a shard into the top sums.
@@ -67,26 +71,34 @@ func TopChange(s *ledger.Shard) commitment.TopChange {
 
 // Open returns the openings of v by shard number, with at least those of wanted.
 func (v *View) Open(env machine.Env, wanted []uint32) []commitment.Opening {
-	stretches := make([][]uint32, len(v.Shards)/openStretch+1)
-	seen, missing := make([]bool, len(v.Shards)), false
-	for _, shard := range wanted {
-		if !seen[shard] && (v.openings == nil || v.openings[shard].A == nil) {
-			seen[shard], missing = true, true
-			stretches[shard/openStretch] = append(stretches[shard/openStretch], shard)
-		}
-	}
-	if !missing {
+	stretches := slices.DeleteFunc(v.stretches(wanted), func(s []uint32) bool { return s == nil })
+	if len(stretches) == 0 {
 		return v.openings
 	}
 	openings := make([]commitment.Opening, len(v.Shards))
 	copy(openings, v.openings)
-	stretches = slices.DeleteFunc(stretches, func(s []uint32) bool { return s == nil })
-	env.Parallel(len(stretches), func(i int) {
-		for j, opening := range v.Top.Open(stretches[i]) {
-			openings[stretches[i][j]] = opening
-		}
-	})
+	env.Parallel(len(stretches), func(i int) { put(openings, stretches[i], v.Top.Open(stretches[i])) })
 	return openings
+}
+
+// stretches sorts some shards by stretch and then by number, without repeats and without those that v has opened.
+func (v *View) stretches(shards []uint32) [][]uint32 {
+	var missing []bool
+	for _, shard := range shards {
+		if v.openings == nil || v.openings[shard].A == nil {
+			if missing == nil {
+				missing = make([]bool, len(v.Shards))
+			}
+			missing[shard] = true
+		}
+	}
+	stretches := make([][]uint32, len(v.Shards)/openStretch+1)
+	for shard, is := range missing {
+		if is {
+			stretches[shard/openStretch] = append(stretches[shard/openStretch], uint32(shard))
+		}
+	}
+	return stretches
 }
 
 // SealedShard returns a shard with its opening.
