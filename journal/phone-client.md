@@ -46,7 +46,9 @@ All checks share one slice, or four requests would take four in a row. A pause i
 | Its receipt, now with `checkReceiptAsync` | 2,458 | 71 |
 | Following 20 names | 236 | 65 |
 
-Sums of 128 terms left 85 to 97 ms, so they have 64. A root's signatures are still checked in one step, which is the longest that is left. `checkReceipt` stays synchronous, as it was released.
+Sums of 128 terms left 85 to 97 ms, so they have 64. A root's signatures are still checked in one step, which is the longest that is left.
+Over more runs the first lookup, whose code is still cold, froze the page for 76 to 122 ms. Since the two products of a signature share their doublings, eight runs gave 49 to 101 ms.
+`checkReceipt` stays synchronous, as it was released.
 
 ## Calls that are made together
 

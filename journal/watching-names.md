@@ -45,6 +45,8 @@ Catching up was timed in Node.js, with the same delay.
 | Following them for 7 epochs of an idle registry: requests | 470 | 7 |
 | The same: bytes an epoch | 1,600 | 7,500 to 8,900 |
 
+In Chromium itself, the same name caught up over 833 and 852 epochs with four changes in 2 requests, 7,320 bytes and 1.1 s.
+
 The last row is a cost. An idle registry repeats its root, and the old way then asked for nothing else, while a survey proves every page anyway. Under any writes the old way took about 32 KB an epoch.
 
 The nodes' CPU time for one step was taken by replaying requests without checking them, with a few names far more popular than the rest, three times in turns.

@@ -50,7 +50,14 @@ export function signs(publicKey: Uint8Array, message: Uint8Array, signature: Uin
   const [a, r] = [pointOf(publicKey), pointOf(encodedR)];
   if (signature.length !== SIGNATURE_BYTES || !a || !r || s >= ORDER || a.isSmallOrder()) return false;
   const k = littleEndian(sha512(concat([encodedR, publicKey, message]))) % ORDER;
-  return r.add(a.multiplyUnsafe(k)).add(Point.BASE.negate().multiplyUnsafe(s)).clearCofactor().is0();
+  // The two products of [k]A - [s]B share their doublings.
+  const addends = [undefined, a, Point.BASE.negate(), a.subtract(Point.BASE)];
+  let sum = Point.ZERO;
+  for (let bit = BigInt(ORDER.toString(2).length - 1); bit >= 0n; bit--) {
+    const addend = addends[Number(((k >> bit) & 1n) + 2n * ((s >> bit) & 1n))];
+    sum = addend ? sum.double().add(addend) : sum.double();
+  }
+  return r.add(sum).clearCofactor().is0();
 }
 
 /** Reads `sealers`. */
