@@ -46,3 +46,13 @@ func mulxRotate(z *Point, blocks **Point, factor *sharedFactor, places pair, lat
 //
 //go:noescape
 func mulxDot(z *bn254.E2, x *[stretch - 5]bn254.E2, y *[stretch - 5]fp.Element)
+
+// mulxCompleteDouble doubles p, given three times the curve's constant.
+//
+//go:noescape
+func mulxCompleteDouble(p *homogeneous[limbs], b3 *limbs)
+
+// mulxCompleteAdd adds q, which is not p, to p.
+//
+//go:noescape
+func mulxCompleteAdd(p *homogeneous[limbs], q *homogeneous[limbs], b3 *limbs)

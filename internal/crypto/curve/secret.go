@@ -166,6 +166,11 @@ func scaleAll(scale scaler, out, points []Point, s *Scalar) {
 }
 
 func plainScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
+	scaleEach(g1Formulas, out, points, rotated, a, b)
+}
+
+// scaleEach is a scaler that takes one point at a time.
+func scaleEach(g secretGroup[homogeneous[limbs]], out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
 	l, identity := new(secretLadder[homogeneous[limbs]]), homogeneous[limbs]{y: limbsOf(one)}
 	for i := range out {
 		for t, p := range [2]Point{points[i], rotated[i]} {
@@ -173,7 +178,7 @@ func plainScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8)
 				l.tables[t][1] = homogeneous[limbs]{limbsOf(p.X), limbsOf(p.Y), limbsOf(one)}
 			}
 		}
-		l.run(g1Formulas, a, b)
+		l.run(g, a, b)
 		out[i] = l.sum
 	}
 }

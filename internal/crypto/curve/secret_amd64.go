@@ -8,7 +8,35 @@ func fastestScaler() scaler {
 	if haveVectors {
 		return vectorScaler
 	}
+	if haveMulx {
+		return mulxScaler
+	}
 	return plainScaler
+}
+
+// mulxComplete are completeFormulas in scalar assembly, which has no branch either.
+type mulxComplete struct{ completeFormulas[limbs] }
+
+var b3 = limbsOf(fp.NewElement(9))
+
+func (mulxComplete) Double(p *homogeneous[limbs]) { mulxCompleteDouble(p, &b3) }
+func (mulxComplete) Add(p, q *homogeneous[limbs]) { mulxCompleteAdd(p, q, &b3) }
+
+func (mulxComplete) Take(p, q *homogeneous[limbs], mask *uint64) {
+	p.x.take(&q.x, *mask)
+	p.y.take(&q.y, *mask)
+	p.z.take(&q.z, *mask)
+}
+
+func (x *limbs) take(y *limbs, mask uint64) {
+	x.w0 ^= (x.w0 ^ y.w0) & mask
+	x.w1 ^= (x.w1 ^ y.w1) & mask
+	x.w2 ^= (x.w2 ^ y.w2) & mask
+	x.w3 ^= (x.w3 ^ y.w3) & mask
+}
+
+func mulxScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
+	scaleEach(mulxComplete{g1Formulas}, out, points, rotated, a, b)
 }
 
 // vectorFormulas are completeFormulas for eight points. Their assembly has no branch.

@@ -49,9 +49,7 @@ func mulxDouble(p *scalarProgram) {
 	s := p.times(x, yy)
 	l := p.load(xx).halve().add(xx).keep()
 	x3 := p.square(l).subtract(s, s).save(x)
-	p.carried("MOVQ", "MOVQ", multiple(2))
-	p.hold(2, 2)
-	minusYY := p.subtract(yy).keep()
+	minusYY := p.negated(yy)
 	p.dot([]words{yy, l}, []words{minusYY, p.load(s).subtract(x3).keep()}).save(y)
 }
 

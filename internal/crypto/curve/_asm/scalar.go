@@ -320,7 +320,7 @@ func (p *scalarProgram) addRow(t []string, word func(j int) string) {
 // generateScalar returns the assembly of the scalar kernels, and their Go declarations.
 func generateScalar() (assembly, goCode string) {
 	var text, declarations strings.Builder
-	for _, k := range scalarKernels {
+	for _, k := range slices.Concat(scalarKernels, completeKernels) {
 		signature, argumentBytes := fmt.Sprintf("func %s(%s)", k.name, strings.Join(k.params, ", ")), 8*len(k.params)
 		p := &scalarProgram{kernel: k}
 		if k.result != "" {
