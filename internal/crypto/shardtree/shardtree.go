@@ -66,6 +66,7 @@ func (t *Tree) Branches(numbers []uint32) (hashes []tlog.Hash) {
 			visit(&b.halves[1], first+left, slots-left, numbers[i:])
 		}
 	}
+	hashes = make([]tlog.Hash, 0, 1+len(numbers)*bits.Len32(t.slots/uint32(max(1, len(numbers)))))
 	visit(t.top, 0, t.slots, numbers)
 	return hashes
 }

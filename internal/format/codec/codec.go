@@ -251,10 +251,11 @@ func sharedEnd(a, b []byte) int {
 
 // String walks a string.
 func (c *C) String(v *string) {
-	b := []byte(*v)
-	c.Bytes(&b)
-	if c.decoding {
-		*v = string(b)
+	n := uint64(len(*v))
+	if Uint(c, &n); c.decoding {
+		*v = string(c.take(n))
+	} else {
+		c.buf = append(c.buf, *v...)
 	}
 }
 

@@ -122,7 +122,7 @@ func (h *Home) notice(e *view.Epoch, n *ledger.Node, openings []commitment.Openi
 	notice.WindowInterims = e.State.Epoch - min(e.State.Epoch, e.State.WindowEpochs) - e.State.WindowStart()
 	notice.Archives, notice.Histories = len(e.State.Archives) > 0, e.State.Histories
 	lineages := e.Lineages()
-	peers := []wire.Peer{n.ID} // A node hears of its own address too, in case that has changed.
+	peers := append(make([]wire.Peer, 0, 1+3*len(n.Holds)), n.ID) // A node hears of its own address too, in case that has changed.
 	for i, shard := range n.Holds {
 		notice.Shards[i] = view.SealedShard(e.Shards[shard], openings[shard])
 		notice.Lineage = append(notice.Lineage, lineages[shard]...)
