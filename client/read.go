@@ -291,7 +291,12 @@ func (r *read) subject(key []byte) *asking.Subject {
 func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *Answer) {
 	c := r.client
 	t := c.router.Table()
-	divided := t != nil && t.Find(key).Divided()
+	divided := false
+	if t != nil {
+		route := t.Find(key)
+		// A cache that is late with an epoch answers the other reads from the one before.
+		divided, batched = route.Divided(), batched && (r.epoch.Set || !route.AheadOfCache(key))
+	}
 	r.raiseFloor(c.router.FloorOf(key))
 	// The caller may reuse its key. It may change the answer's too, while a hedged request outlives the read.
 	answer := &Answer{Key: bytes.Clone(key)}

@@ -13,7 +13,17 @@ type shardFloor struct {
 	// byKey is nil unless the shard is cached, and newest is the greatest that it has held.
 	byKey  atomic.Pointer[keyFloors]
 	newest atomic.Uint64
+	// byStrip, unless nil, has the floors of reads in place of byKey. A hot shard's reads would soon raise all of those.
+	byStrip atomic.Pointer[stripFloors]
 }
+
+// stripFloors have one for each strip, since that is read from one cache.
+type stripFloors struct {
+	fences
+	floors []atomic.Uint64
+}
+
+func (s *stripFloors) of(key []byte) *atomic.Uint64 { return &s.floors[rankAfter(s.fences, key)] }
 
 // keyFloors are indexed by a hash. Keys that share one only wait more often. All shards
 // share them, since a node may claim that every shard is cached.
@@ -34,6 +44,41 @@ func (f *shardFloor) raise(key []byte, epoch uint64) {
 	}
 }
 
+func (f *shardFloor) raiseByRead(key []byte, epoch uint64) {
+	if byStrip := f.byStrip.Load(); byStrip != nil && f.byKey.Load() != nil {
+		Raise(&f.newest, epoch)
+		Raise(byStrip.of(key), epoch)
+	} else {
+		f.raise(key, epoch)
+	}
+}
+
+// cutAt keeps the floors of reads by other strips, each as high as any that it overlaps. It must not overlap raise.
+func (f *shardFloor) cutAt(at fences) {
+	next := &stripFloors{at, make([]atomic.Uint64, len(at)+1)}
+	if old := f.byStrip.Load(); old != nil {
+		for i, first := 0, 0; i < len(next.floors); i++ {
+			last := len(old.fences)
+			if i < len(at) {
+				last = rankAfter(old.fences, at[i])
+			}
+			for k := first; k <= last; k++ {
+				Raise(&next.floors[i], old.floors[k].Load())
+			}
+			first = last
+		}
+	}
+	f.byStrip.Store(next)
+}
+
+// inherit gives a part of a shard the floors of the whole. It must not overlap raise.
+func (f *shardFloor) inherit(whole *shardFloor) {
+	f.all.Store(whole.all.Load())
+	f.newest.Store(whole.newest.Load())
+	f.byKey.Store(whole.byKey.Load())
+	f.byStrip.Store(whole.byStrip.Load())
+}
+
 // tellKeysApart keeps a floor for each key in byKey, or with nil one for them all.
 // It must not overlap raise.
 func (f *shardFloor) tellKeysApart(byKey *keyFloors) {
@@ -46,9 +91,23 @@ func (f *shardFloor) tellKeysApart(byKey *keyFloors) {
 // of returns the floor of key, or with nil the greatest of any key.
 func (f *shardFloor) of(key []byte) uint64 {
 	if byKey := f.byKey.Load(); byKey != nil && key != nil {
-		return max(byKey.of(key).Load(), f.all.Load())
+		return max(byKey.of(key).Load(), f.ofReads(key))
 	}
 	return max(f.newest.Load(), f.all.Load())
+}
+
+// ofReads returns what is known of key's floor without byKey.
+func (f *shardFloor) ofReads(key []byte) uint64 {
+	if byStrip := f.byStrip.Load(); byStrip != nil {
+		return max(byStrip.of(key).Load(), f.all.Load())
+	}
+	return f.all.Load()
+}
+
+// AheadOfCache reports whether a write has given key a later floor than its cache is known to have reached.
+func (h *History) AheadOfCache(key []byte) bool {
+	byKey, byStrip := h.floor.byKey.Load(), h.floor.byStrip.Load()
+	return byKey != nil && byStrip != nil && byStrip.of(key).Load() > 0 && byKey.of(key).Load() > h.floor.ofReads(key)
 }
 
 // FloorOf returns the floor that this client's reads and writes have given key. Without a
@@ -68,7 +127,7 @@ func (r *Router) NoteRead(key []byte, epoch uint64, whole bool) {
 	if t := r.current.Load(); t != nil && whole {
 		Raise(&t.Find(key).floor.all, epoch)
 	} else if t != nil {
-		t.Find(key).floor.raise(key, epoch)
+		t.Find(key).floor.raiseByRead(key, epoch)
 	}
 }
 

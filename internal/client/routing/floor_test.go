@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -53,5 +54,39 @@ func TestAMapOfManyCachedShardsTakesLittleMemory(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if got := (after.TotalAlloc - before.TotalAlloc) / shards; err != nil || got > mostBytesEach {
 		t.Errorf("got %v and %d bytes for each shard, want at most %d", err, got, mostBytesEach)
+	}
+}
+
+func TestAReadRaisesTheFloorOfItsStripAloneAndNoNewStripsLowerOne(t *testing.T) {
+	h, random := new(History), rand.New(rand.NewPCG(1, 2))
+	h.floor.tellKeysApart(new(keyFloors))
+	h.floor.cutAt(fences{{100}})
+	h.floor.raiseByRead([]byte{99}, 7)
+	h.floor.raise([]byte{0}, 8)
+	if near, far := h.floor.of([]byte{1}), h.floor.of([]byte{100}); near != 7 || far != 0 {
+		t.Errorf("keys of its strip and of another have the floors %d and %d, want 7 and 0", near, far)
+	}
+	if !h.AheadOfCache([]byte{0}) || h.AheadOfCache([]byte{1}) {
+		t.Error("want only the written key to be ahead of its cache")
+	}
+	var read [256]uint64
+	for epoch := range uint64(2000) {
+		key := byte(random.Uint32())
+		h.floor.raiseByRead([]byte{key}, epoch)
+		if read[key] = epoch; epoch%10 == 0 {
+			var at fences
+			for fence := 1 + random.IntN(60); fence < len(read); fence += 1 + random.IntN(60) {
+				at = append(at, []byte{byte(fence)})
+			}
+			half := new(History)
+			half.floor.inherit(&h.floor)
+			half.floor.cutAt(at)
+			h = half
+		}
+		for key, want := range read {
+			if got := h.floor.of([]byte{byte(key)}); got < want {
+				t.Fatalf("key %d has the floor %d after a read at %d", key, got, want)
+			}
+		}
 	}
 }

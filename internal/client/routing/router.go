@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -76,8 +77,11 @@ func (r *Router) install(base *Table, changes *wire.Map, from *remote.Node, d *r
 		}
 		if route.History == nil {
 			route.History = new(History)
-			route.floor.all.Store(r.highest.Load())
-			route.inheritStrips(was)
+			if was.cached && was != route && bytes.Equal(page.MinBound(was.Hi, route.Hi), route.Hi) {
+				route.inherit(was)
+			} else {
+				route.floor.all.Store(r.highest.Load())
+			}
 		}
 		route.floor.tellKeysApart(r.keyFloorsOf(route))
 	}

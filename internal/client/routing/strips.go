@@ -58,8 +58,9 @@ func (f fences) suit(sample [][]byte, n int) bool {
 	return len(f)+1 >= n && most < len(sample) && float64(most) <= mean+chance+max(mean/2, skewShare*float64(len(sample)))
 }
 
-// inheritStrips has the half of a split go by those of the whole, until it has its own.
-func (r *Route) inheritStrips(was *Route) {
+// inherit has the half of a split go on from the floors of the whole, and by its strips until it has its own.
+func (r *Route) inherit(was *Route) {
+	r.floor.inherit(&was.floor)
 	if f := was.strips.fences.Load(); f != nil {
 		r.strips.fences.Store(fencesWithin(*f, r.Lo, r.Hi))
 	}
@@ -94,7 +95,10 @@ func (r *Router) wantStrips(route *Route, key []byte) {
 			if !slices.IsSortedFunc(reply.Starts, bytes.Compare) {
 				return remote.BadProof(n, errStripsOrder)
 			}
+			r.swap.Lock()
+			defer r.swap.Unlock()
 			s.fences.Store(fencesWithin(reply.Starts, route.Lo, route.Hi))
+			route.floor.cutAt(*s.fences.Load())
 			return nil
 		},
 	}
