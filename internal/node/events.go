@@ -176,9 +176,9 @@ func (n *Node) computed(s *shards.Shard, batches []*replica.Batch, offering *txn
 	n.parts.Offered(s, offering)
 	n.links.GiveRefunds(s, batches)
 	n.terms.Send(s, last.Seq)
-	// A batch is usually the cut.
+	likelyCut := n.schedule.OfRound(s, batches[0].Seq, last.Seq)
 	n.heat.OpenAhead(last)
-	n.cache.Computed(s, last)
+	n.cache.Computed(s, last, likelyCut)
 }
 
 // published is called when more epochs are readable.

@@ -13,15 +13,18 @@ import (
 // This file keeps the last states of the node's own shards that have caches, with what was written between them.
 // The store forgets that once it is on disk. A cache that is late would then cost several times as much as one that is not.
 
-// A member keeps at most maxTold states of a shard, for toldEpochs. Their writes have about maxToldBytes at most.
-const maxTold, toldEpochs, maxToldBytes = 12, 12, 16 << 20
+// A member keeps a shard's states for toldEpochs, as far as they and their writes fit in about maxToldBytes.
+const toldEpochs, maxToldBytes = 12, 24 << 20
+
+// A state takes about so much for each page, and for each write beside its key and value.
+const toldPageBytes, toldWriteBytes = 64, 128
 
 // A toldState is one that the node has computed. It never changes.
 type toldState struct {
 	Replica
 	epoch     uint64 // the newest when it was computed
 	deltas    map[*pagestate.Layer]*pagestate.Delta
-	sizeBytes int // of those
+	sizeBytes int
 }
 
 type toldStates []*toldState // oldest first
@@ -54,20 +57,21 @@ func (all toldStates) with(t *toldState) toldStates {
 			continue
 		}
 		// The two newest may be sealed yet, and the store holds their writes until then.
-		if count, sizeBytes = count+1, sizeBytes+all[i].sizeBytes; count > maxTold || count > 2 && sizeBytes > maxToldBytes {
+		if count, sizeBytes = count+1, sizeBytes+all[i].sizeBytes; count > 2 && sizeBytes > maxToldBytes {
 			all = slices.Delete(all, i, i+1)
 		}
 	}
 	return all
 }
 
-// Computed keeps a state that this node has computed. A primary tells the homes among the shard's caches of it.
-func (c *Cache) Computed(shard *shards.Shard, batch *replica.Batch) {
+// Computed keeps a state that this node has computed. If that is likely to be the next
+// cut, a primary tells the homes among the shard's caches of it. Each such state costs it all the openings.
+func (c *Cache) Computed(shard *shards.Shard, batch *replica.Batch, likelyCut bool) {
 	state := shard.State()
 	if len(state.Caches) == 0 || batch.Version == nil || batch.Version.Bare() || shard.Prover == nil {
 		return
 	}
-	t := &toldState{epoch: c.epoch, deltas: map[*pagestate.Layer]*pagestate.Delta{}}
+	t := &toldState{epoch: c.epoch, deltas: map[*pagestate.Layer]*pagestate.Delta{}, sizeBytes: entryBytes + toldPageBytes*batch.Version.SlotsUsed()}
 	t.Replica = Replica{Version: batch.Version, State: commitment.State{Prover: shard.Prover, Seq: batch.Seq, Data: batch.Data}}
 	for l := batch.Version.Top(); c.told.kept(l) == nil; {
 		d := l.Delta()
@@ -75,11 +79,11 @@ func (c *Cache) Computed(shard *shards.Shard, batch *replica.Batch) {
 			break
 		}
 		for i := range d.Changes {
-			t.sizeBytes += entryBytes/4 + len(d.Changes[i].Key) + len(d.Changes[i].Value)
+			t.sizeBytes += toldWriteBytes + len(d.Changes[i].Key) + len(d.Changes[i].Value)
 		}
 		t.deltas[l], l = d, d.Below
 	}
-	if c.told = c.told.with(t); !shard.Leads() {
+	if c.told = c.told.with(t); !shard.Leads() || !likelyCut {
 		return
 	}
 	s := Shard{Route: state.Route()}

@@ -114,6 +114,9 @@ func (sc *Schedule) closeSoon(s *shards.Shard, inRound bool) {
 	if p.due = s.Leads() && (s.IntakeBytes() > 0 || partsDue); !p.due {
 		return
 	}
+	if inRound && s.Head() != nil {
+		p.roundSeq = s.Head().Seq + 1
+	}
 	// A shard that has parts has had its round ahead of the others.
 	if inRound && s.Head() != nil && !s.Offering() {
 		p.expectedSeq = s.Head().Seq + 1

@@ -81,6 +81,7 @@ type place struct {
 	intake      pace.Intake
 	due         bool   // what it has taken is to be closed as soon as it can be
 	expectedSeq uint64 // the batch that the next seal should take, or zero
+	roundSeq    uint64 // the batch that was closed in the last round
 	warm        bool   // it has taken a write since this node came to lead it
 }
 
@@ -96,6 +97,11 @@ func New(c Config) *Schedule {
 
 // Batches returns how many batches of requests the node has closed, and how many missed the seal that they were closed for.
 func (sc *Schedule) Batches() (closed, late uint64) { return sc.batches, sc.lateBatches }
+
+// OfRound reports whether some batches of s, from first to last, have the one of its last round. The next seal probably takes no later one.
+func (sc *Schedule) OfRound(s *shards.Shard, first, last uint64) bool {
+	return first <= placeOf(s).roundSeq && placeOf(s).roundSeq <= last
+}
 
 // Phase returns how far the epoch had come at the last tick.
 func (sc *Schedule) Phase() pace.Phase { return sc.rounds.Phase() }
