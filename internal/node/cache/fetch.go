@@ -334,7 +334,9 @@ func (c *Cache) newAsk(to wire.Peer, member bool, in lane, now time.Duration) *a
 // onSupplied queues a reply for its check.
 func (c *Cache) onSupplied(from wire.Peer, m *wire.SuppliedPages) {
 	if src := c.sources[from]; src != nil {
-		src.silent = false
+		if src.silent = false; m.ID == 0 {
+			src.workingUntil = c.env.Now() + c.stretched(emptyPatience)
+		}
 	}
 	for _, a := range c.asks {
 		if a.to == from && a.dueAt != never { // It is only busy, and another source would double the work.

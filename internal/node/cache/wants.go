@@ -113,16 +113,27 @@ func (c *Cache) answer(h *heldWant) {
 	} else if slices.ContainsFunc(h.m.Wants, func(w wire.PageWant) bool { return w.Kind == wire.WantsPages && w.Base == nil }) {
 		in = wholeLane
 	}
-	h.until = c.env.Now() + holdTime
+	if h.until = c.env.Now() + holdTime; c.desks[in].jobs >= c.env.Cores() {
+		c.reassure(h)
+	}
 	c.desks[in].waiting = append(c.desks[in].waiting, h)
 	c.startSupply(in)
+}
+
+// reassure gives a sign of life to a home whose request has to wait, or has. It then needs patience for only one job.
+func (c *Cache) reassure(h *heldWant) {
+	if len(h.m.Wants) > 0 && c.ShardOf(h.m.Wants[0].Keys.Lo) == nil {
+		c.env.Send(h.from, &wire.SuppliedPages{})
+	}
 }
 
 func (c *Cache) startSupply(in lane) {
 	d := &c.desks[in]
 	for ; len(d.waiting) > 0 && d.jobs < c.env.Cores(); d.jobs++ {
 		h := d.waiting[0]
-		d.waiting = slices.Delete(d.waiting, 0, 1)
+		if d.waiting = slices.Delete(d.waiting, 0, 1); c.env.Now() >= h.until {
+			c.reassure(h)
+		}
 		s, reply := c.supplierFor(h)
 		c.env.Go(machine.UpkeepUnless(in != oldLane), func() { s.supplyAll(h.m.Wants, reply.Supplies) }, func() {
 			c.supplying, d.jobs = c.supplying-1, d.jobs-1
