@@ -191,12 +191,7 @@ func (p *Prover) KeepCopy(seq uint64, data Point, whole bool) {
 	} else if v = v.coarsened(p.slice.checker); v == nil {
 		return
 	}
-	p.change(func(all []entry) []entry {
-		if _, found := search(all, seq); found {
-			return all
-		}
-		return insert(all, v)
-	})
+	p.change(func(d *draft) { d.offer(v) })
 }
 
 // dropCopy forgets a copy that has failed its check, and what was kept of it.
@@ -205,7 +200,5 @@ func (p *Prover) dropCopy(bad *version) {
 	p.editCopies(func(held *copies) {
 		held.sealed, held.waiting = slices.DeleteFunc(held.sealed, same), slices.DeleteFunc(held.waiting, same)
 	})
-	p.change(func(all []entry) []entry {
-		return slices.DeleteFunc(all, func(e entry) bool { return same(e.version) })
-	})
+	p.change(func(d *draft) { d.all = slices.DeleteFunc(d.own(), func(e entry) bool { return same(e.version) }) })
 }

@@ -160,7 +160,7 @@ func (p *Prover) Gathers(seq uint64) bool {
 
 // Drop takes one version from among the others.
 func (p *Prover) Drop(seq uint64) {
-	p.change(func(all []entry) []entry { return slices.DeleteFunc(all, func(e entry) bool { return e.seq == seq }) })
+	p.change(func(d *draft) { d.remove(d.after(seq)-1, d.after(seq)) })
 }
 
 // Packed returns the seqs of those coarse versions that are packed.

@@ -70,7 +70,7 @@ func settle(suspects []suspect) (err error) {
 	default:
 		// Versions share their terms, so all go. The next is made from nothing, and checked at once.
 		first.prover.slice.unload()
-		first.prover.change(func([]entry) []entry { return nil })
+		first.prover.change((*draft).clear)
 		return ErrBadTerms
 	}
 }

@@ -88,5 +88,5 @@ func (l bequest) accept() {
 		v.live.leaves, v.live.ownLeaves = own.live.leaves, own.live.ownLeaves
 	}
 	pass([]suspect{{prover: p, version: v}})
-	p.change(func(all []entry) []entry { return insert(all, v) })
+	p.change(func(d *draft) { d.put(v) })
 }

@@ -149,10 +149,10 @@ func (p *Prover) derive(seq uint64, values Vector, data Point) (*version, error)
 	if s.bare {
 		s.to = s.to.thinned()
 	}
-	p.change(func(all []entry) []entry {
+	p.change(func(d *draft) {
 		p.sealed.Store(max(p.sealed.Load(), seq))
 		p.derived = seq
-		return insert(all, s.to)
+		d.put(s.to)
 	})
 	return s.to, nil
 }
@@ -174,9 +174,10 @@ func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *vers
 	p.kept.Store(nil)
 	p.budget.remade.forget()
 	p.editCopies(func(held *copies) { held.sealed, held.waiting = nil, nil })
-	p.change(func([]entry) []entry {
+	p.change(func(d *draft) {
 		p.sealed.Store(max(p.sealed.Load(), seq))
-		return []entry{entryOf(s.to)}
+		d.clear()
+		d.put(s.to)
 	})
 	return s.to, nil
 }

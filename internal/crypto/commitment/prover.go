@@ -105,21 +105,6 @@ type Prover struct {
 	closed        bool
 }
 
-// An entry lists a version. It repeats what each change to the list looks at,
-// so that a change does not miss the processor's cache once for every epoch.
-type entry struct {
-	seq                       uint64
-	upperBytes, replacedBytes int32
-	isLive                    bool
-	shrunk                    uint8 // how many of smallerForms the version is known to lack
-	version                   *version
-	replaced                  *replacedTerms // of a thin version, while the budget lasts
-}
-
-func entryOf(v *version) entry {
-	return entry{seq: v.seq, upperBytes: int32(v.upperBytes()), isLive: v.live != nil, version: v}
-}
-
 // NewProver returns a Prover that holds nothing yet.
 func NewProver(slice *Slice, budget *Budget) *Prover {
 	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64}
@@ -168,7 +153,7 @@ func Prepare(jobs []Job) ([]Report, error) {
 	reports := make([]Report, len(jobs))
 	for i, s := range steps {
 		reports[i] = Report{s.to.data(), slices.Clone(s.to.live.report)}
-		jobs[i].Prover.change(func(all []entry) []entry { return insert(all, s.to) })
+		jobs[i].Prover.change(func(d *draft) { d.put(s.to) })
 	}
 	return reports, nil
 }
@@ -176,15 +161,15 @@ func Prepare(jobs []Job) ([]Report, error) {
 // Sealed says that the state after batch seq was sealed, and that none between
 // it and the last one sealed will be read.
 func (p *Prover) Sealed(seq uint64) {
-	p.change(func(all []entry) []entry {
+	p.change(func(d *draft) {
 		if seq <= p.sealed.Load() {
-			return all
+			return
 		}
-		lo, _ := search(all, p.sealed.Swap(seq)+1)
-		hi, _ := search(all, seq)
+		lo := d.after(p.sealed.Swap(seq))
+		hi, _ := search(d.all, seq)
 		p.seals.Add(1)
 		// The newest stays in any case, for the next to be moved from.
-		return slices.Delete(all, lo, max(lo, min(hi, len(all)-1)))
+		d.remove(lo, min(hi, len(d.all)-1))
 	})
 }
 
@@ -193,9 +178,7 @@ func (p *Prover) DropAfter(seq uint64) {
 	if all := *p.versions.Load(); len(all) == 0 || all[len(all)-1].seq <= seq {
 		return
 	}
-	p.change(func(all []entry) []entry {
-		return slices.DeleteFunc(all, func(e entry) bool { return e.seq > seq })
-	})
+	p.change(func(d *draft) { d.remove(d.after(seq), len(d.all)) })
 }
 
 // RollBack is DropAfter, unless the later terms are all that p has to move from.
@@ -210,40 +193,18 @@ func (p *Prover) Forget(before uint64) {
 	if all := *p.versions.Load(); len(all) == 0 || all[0].seq >= before {
 		return
 	}
-	p.change(func(all []entry) []entry {
-		return slices.DeleteFunc(all, func(e entry) bool { return e.seq < before })
+	p.change(func(d *draft) {
+		first, _ := search(d.all, before)
+		d.remove(0, first)
 	})
 }
 
 // Close gives the Prover's memory back to the budget. Later calls work, but cache nothing.
 func (p *Prover) Close() {
 	p.slice.dropMultiples()
-	p.change(func(all []entry) []entry {
-		p.closed = true
-		return all
-	})
+	p.change(func(*draft) { p.closed = true })
 	p.known.Store(nil)
 	p.editCopies(func(held *copies) { held.closed = true })
-}
-
-// search returns where seq is or would be among all. It looks at the last few first, which
-// most callers want, since each step of a binary search would wait for memory.
-func search(all []entry, seq uint64) (int, bool) {
-	for i := len(all) - 1; i >= max(0, len(all)-4); i-- {
-		if all[i].seq == seq {
-			return i, true
-		}
-	}
-	return slices.BinarySearchFunc(all, seq, func(e entry, seq uint64) int { return cmp.Compare(e.seq, seq) })
-}
-
-func insert(all []entry, v *version) []entry {
-	i, found := search(all, v.seq)
-	if !found {
-		return slices.Insert(all, i, entryOf(v))
-	}
-	all[i] = entryOf(v)
-	return all
 }
 
 // find returns what lookUp does if it has passed its check (R15), or nil.
@@ -280,25 +241,21 @@ func (p *Prover) nearest(seq uint64) (best *version) {
 	return best
 }
 
-// change edits a copy of the list of versions with p.mu held, then applies the
+// change edits the list of versions with p.mu held, then applies the
 // limits and publishes it.
-func (p *Prover) change(edit func([]entry) []entry) {
+func (p *Prover) change(edit func(*draft)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	old := *p.versions.Load()
-	all := edit(append(make([]entry, 0, len(old)+1), old...))
-	if p.closed {
-		all = nil
+	d := &draft{all: *p.versions.Load()}
+	if edit(d); p.closed {
+		d.clear()
 	}
-	sealed, found := search(all, p.sealed.Load())
-	if found {
-		sealed++
-	}
-	all = slices.Delete(all, sealed, max(sealed, len(all)-maxUnsealed))
+	sealed := d.after(p.sealed.Load())
+	d.remove(sealed, len(d.all)-maxUnsealed)
 	older := max(0, sealed-liveSealed)
-	for i := range all {
-		if all[i].isLive && (i < older || i >= sealed && i < len(all)-liveUnsealed) {
-			all[i] = p.thinned(all[i:], i < older)
+	for i := range d.all {
+		if d.all[i].isLive && (i < older || i >= sealed && i < len(d.all)-liveUnsealed) {
+			d.own()[i] = p.thinned(d.all[i:], i < older)
 		}
 	}
 	if p.budget.scarce.Load() {
@@ -306,13 +263,14 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	}
 	if p.budget.pinched.Load() {
 		p.slice.dropMultiples()
-		for i := range all[:older] {
-			all[i].replaced, all[i].replacedBytes = nil, 0
+		for i := range d.own()[:older] {
+			d.all[i].replaced, d.all[i].replacedBytes = nil, 0
 		}
 	}
 	if p.budget.UsedBytes() > p.budget.limitBytes {
-		all = slices.Delete(all, len(p.shed(all[:older])), older)
+		d.remove(len(p.shed(d.own()[:older])), older)
 	}
+	all := d.all
 	bytes := p.bytesOf(all)
 	p.budget.usedBytes.Add(bytes - p.chargedBytes)
 	p.chargedBytes = bytes

@@ -30,11 +30,9 @@ func (p *Prover) Restore(seq uint64, saved Saved) {
 	if !v.hasGroups(c) || !v.isCoarse(c) {
 		return
 	}
-	p.change(func(all []entry) []entry {
-		if _, found := search(all, seq); found {
-			return all
+	p.change(func(d *draft) {
+		if d.offer(v) {
+			p.sealed.Store(max(p.sealed.Load(), seq))
 		}
-		p.sealed.Store(max(p.sealed.Load(), seq))
-		return insert(all, v)
 	})
 }
