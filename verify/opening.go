@@ -15,7 +15,7 @@ import (
 
 func newPairing(vk *scheme.VerifyingKey) *curve.Pairing {
 	_, _, _, one := bn254.Generators()
-	return curve.NewPairing(append([]scheme.G2{vk.B, one}, vk.A[1:]...))
+	return curve.NewPairing(append([]scheme.G2{vk.B, one}, vk.A[1:]...), curve.FewChecks)
 }
 
 // A sum is a linear combination in which equal points have one term. It names

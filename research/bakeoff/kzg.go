@@ -27,7 +27,7 @@ type kzg struct {
 
 func newKZG(slots int, records []Record) *kzg {
 	s, domain, one := secret(), fft.NewDomain(uint64(slots)), fr.One()
-	k := &kzg{pairing: curve.NewPairing([]scheme.G2{g2, inG2(negated(s))}), values: make([]scheme.Scalar, slots)}
+	k := &kzg{pairing: curve.NewPairing([]scheme.G2{g2, inG2(negated(s))}, 0), values: make([]scheme.Scalar, slots)}
 	// L_j(s) = (s^n - 1) / n * w^j / (s - w^j)
 	var common scheme.Scalar
 	common.Exp(s, big.NewInt(int64(slots))).Sub(&common, &one).Mul(&common, &domain.CardinalityInv)

@@ -44,7 +44,7 @@ func newPST(slots int, records []Record) *pst {
 		secrets[i] = secret()
 		fixed = append(fixed, inG2(negated(secrets[i])))
 	}
-	t.pairing = curve.NewPairing(fixed)
+	t.pairing = curve.NewPairing(fixed, 0)
 	basis := func(position, from int) scheme.Scalar {
 		product := fr.One()
 		for i := from; i < t.levels; i++ {

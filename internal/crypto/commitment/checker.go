@@ -43,7 +43,7 @@ func NewChecker(params scheme.Params, vk scheme.VerifyingKey) *Checker {
 		deeds:   map[uint32]deedPoint{},
 		pairing: sync.OnceValue(func() *curve.Pairing {
 			_, _, _, one := bn254.Generators()
-			return curve.NewPairing(append([]scheme.G2{one, vk.B}, vk.A...))
+			return curve.NewPairing(append([]scheme.G2{one, vk.B}, vk.A...), 0)
 		}),
 	}
 }
@@ -178,7 +178,10 @@ func (c *Checker) topsEquation(root Point, tops []SealedTop) (_ *equation, ok bo
 		total, one Scalar
 	)
 	for i, deed := range c.deedPoints(tops) {
-		t, r := &tops[i], checkWeight()
+		t, r := &tops[i], int64(1) // One claim needs no weight of its own, and a small node may have no other.
+		if i > 0 {
+			r = checkWeight()
+		}
 		for j, l := range c.top {
 			a[j][int(t.Shard)/l.under%l.radix].put(t.Opening.A[j], r)
 		}

@@ -46,7 +46,7 @@ func (f function) times(g function) function {
 	product, b := make(function, len(f)+len(g)-1), theTwist().b
 	for i := range f {
 		for j := range g {
-			if i == 1 || j == 1 {
+			if f[i].IsZero() || g[j].IsZero() {
 				continue
 			}
 			var c bn254.E2
@@ -95,7 +95,10 @@ func (m *millerWalk) add(q bn254.G2Affine) {
 		slope.Sub(&q.Y, &from.Y)
 		run.Sub(&q.X, &from.X)
 	}
-	slope.Mul(&slope, run.Inverse(&run))
+	// To divide by an element of Fp2 is to multiply by its conjugate, and divide by its norm.
+	var norm, square fp.Element
+	norm = inverse(norm.Square(&run.A0).Add(&norm, square.Square(&run.A1)))
+	slope.Mul(&slope, run.Conjugate(&run)).MulByElement(&slope, &norm)
 	m.at.X.Square(&slope).Sub(&m.at.X, &from.X).Sub(&m.at.X, &q.X)
 	m.at.Y.Sub(&from.X, &m.at.X).Mul(&m.at.Y, &slope).Sub(&m.at.Y, &from.Y)
 

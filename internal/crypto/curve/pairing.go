@@ -11,22 +11,25 @@ import (
 // A Pairing checks products of pairings against fixed points of G2. It is safe
 // for concurrent use.
 type Pairing struct {
-	fixed  []bn254.G2Affine
-	checks atomic.Int64
-	loop   func() millerLoop
+	fixed []bn254.G2Affine
+	plain atomic.Int64 // how many more checks the library makes
+	loop  func() millerLoop
 }
 
-// plainChecks are made by the library. They take about as long as preparing the fixed points does, which a program that checks one proof is so spared.
-const plainChecks = 8
+// FewChecks by the library take about as long as preparing the fixed points does.
+const FewChecks = 6
 
 // A millerLoop returns the product of its fixed points' Miller functions at
 // points, of which there are as many, up to a factor that the final exponentiation removes.
 type millerLoop func(points []Point) bn254.GT
 
-// NewPairing takes one or more points of G2, none of them the identity.
-func NewPairing(fixed []bn254.G2Affine) *Pairing {
-	fixed = slices.Clone(fixed)
-	return &Pairing{fixed: fixed, loop: sync.OnceValue(func() millerLoop { return fastestLoop(fixed) })}
+// NewPairing takes one or more points of G2, none of them the identity. It prepares them only
+// after so many plain checks, which spares a program that may make no more.
+func NewPairing(fixed []bn254.G2Affine, plainChecks int) *Pairing {
+	p := &Pairing{fixed: slices.Clone(fixed)}
+	p.loop = sync.OnceValue(func() millerLoop { return fastestLoop(p.fixed) })
+	p.plain.Store(int64(plainChecks))
+	return p
 }
 
 // IsOne reports whether the product of e(points[i], fixed[i]) is 1. It takes one
@@ -36,8 +39,8 @@ func (p *Pairing) IsOne(points []Point) bool {
 		panic("curve: a pairing check needs one point for each fixed point")
 	}
 	var f bn254.GT
-	if p.checks.Load() < plainChecks {
-		p.checks.Add(1)
+	if p.plain.Load() > 0 {
+		p.plain.Add(-1)
 		f, _ = bn254.MillerLoop(points, p.fixed) // It refuses only lists of unequal lengths.
 	} else {
 		f = p.loop()(points)

@@ -29,9 +29,9 @@ func balancedPairs(n int) (points []Point, fixed []bn254.G2Affine) {
 func TestPairingMatchesTheLibrary(t *testing.T) {
 	for n := 2; n <= 2*lanes+1; n++ {
 		points, fixed := balancedPairs(n)
-		p := NewPairing(fixed)
+		p := NewPairing(fixed, 2)
 		loops := []millerLoop{blockLoop(fixed, plainDot), blockLoop(fixed, fastestDot()), p.loop()}
-		for range plainChecks { // The first checks take another way than the later.
+		for range 2 { // The first checks take another way than the later.
 			if !p.IsOne(points) || !p.IsOne(make([]Point, n)) {
 				t.Errorf("%d pairs: a product of 1 is refused", n)
 			}
@@ -45,7 +45,7 @@ func TestPairingMatchesTheLibrary(t *testing.T) {
 					t.Errorf("%d pairs, point %d changed: loop %d gives %v, want %v, %v", n, i, kind, got, want, err)
 				}
 			}
-			if p.IsOne(points) || NewPairing(fixed).IsOne(points) {
+			if p.IsOne(points) || NewPairing(fixed, 1).IsOne(points) {
 				t.Errorf("%d pairs: a change to point %d goes unnoticed", n, i)
 			}
 			points[i] = kept
@@ -87,7 +87,7 @@ func BenchmarkPairing(b *testing.B) {
 		points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1)))
 	}
 	b.Run("prepare", func(b *testing.B) { measure(b, 1, "key", func() { fastestLoop(fixed) }) })
-	b.Run("first", func(b *testing.B) { measure(b, 1, "check", func() { NewPairing(fixed).IsOne(points) }) })
-	p := NewPairing(fixed)
+	b.Run("first", func(b *testing.B) { measure(b, 1, "check", func() { NewPairing(fixed, 1).IsOne(points) }) })
+	p := NewPairing(fixed, 0)
 	b.Run("later", func(b *testing.B) { measure(b, 1, "check", func() { p.IsOne(points) }) })
 }
