@@ -9,7 +9,7 @@ import random
 import sys
 from collections.abc import Callable
 
-LIMIT = 25_000
+LIMIT, TRIP = 25_000, 1500
 Request = tuple[int, int, str]  # sent, answered, node
 
 
@@ -54,15 +54,14 @@ def replay(firsts: list[tuple[int, Request]], every: list[Request], delay: Calla
 
 RULES: dict[str, Callable[[float], float]] = {
     "never": lambda usual: 1e9,
-    "3 x usual, from 10 ms": lambda usual: max(10_000, 3 * usual),
-    "2 x usual, from 10 ms": lambda usual: max(10_000, 2 * usual),
-    "usual + 8 ms": lambda usual: usual + 8000,
-    "12 ms": lambda usual: 12_000,
+    "3 x usual, from 10 ms": lambda usual: TRIP + max(10_000, 3 * usual),
+    "usual + 5 ms, from 10 ms": lambda usual: TRIP + max(10_000, usual + 5000 if usual < 10_000 else 3 * usual),
+    "usual + 5 ms, from 8 ms": lambda usual: TRIP + max(8000, usual + 5000 if usual < 10_000 else 3 * usual),
 }
 
 if __name__ == "__main__":
     logs = [load(path) for path in sys.argv[1:]]
     print("Late reads in % for each log, and hedges in brackets")
     for name, rule in RULES.items():
-        for cost, burst, heeds in (20, 50, True), (20, 50, False), (10, 100, False), (10, 100, True):
+        for cost, burst, heeds in (20, 50, True), (10, 50, True), (10, 50, False):
             print(f"{name}; one in {cost}; {'heeds' if heeds else 'deaf '}:", *(replay(*log, rule, cost, burst, heeds) for log in logs))

@@ -48,7 +48,7 @@ func New(config Config) *Asker {
 	for _, p := range []**Pace{&k.KeyPace, &k.HotKeyPace, &k.OldKeyPace, &k.RangePace, &k.RootPace, &k.MapPace} {
 		*p = newPace(firstLatency, MaxHedgeDelay)
 	}
-	k.KeyPace.shortest = minKeyHedgeDelay
+	k.KeyPace.shortest, k.OldKeyPace.shortest, k.RangePace.shortest = minKeyHedgeDelay, minDearHedgeDelay, minDearHedgeDelay
 	k.SlowPace, k.BulkPace = newPace(MaxHedgeDelay, MaxHedgeDelay), newPace(MaxHedgeDelay/2, maxBulkHedgeDelay)
 	return k
 }
