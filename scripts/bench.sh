@@ -8,7 +8,8 @@
 # is run in turn on one preload, until MISSES in a row have broken a service limit.
 # PROGRAM is the program to measure, by default this checkout's, and LOADER the one
 # that sends the load, by default the same. On Linux, SERVER_CORES and LOAD_CORES pin
-# them, as in 0-5. DEV_FLAGS go to `shardroot dev`.
+# them, as in 0-5. With KEY_CORES, a first start makes the opening key on those, which saves
+# time if they are more. DEV_FLAGS go to `shardroot dev`.
 #
 # With BACKFILL_RATE, BACKFILLERS other publishers offer that many more writes a second,
 # with the flags in BACKFILL_FLAGS. The report is still of the load that RATES gives.
@@ -32,14 +33,23 @@ if [ -z "${PROGRAM:-}" ]; then
 	CGO_ENABLED=0 go build -C "$scripts/.." -o "$PROGRAM" ./cmd/shardroot
 fi
 
-# shellcheck disable=SC2086 # DEV_FLAGS holds several words.
-${SERVER_CORES:+taskset -c "$SERVER_CORES"} "$PROGRAM" dev --dir "$work/cluster" --nodes "$NODES" --sealers "$SEALERS" \
-	"${registry_flags[@]}" "${server_flags[@]}" ${DEV_FLAGS:-} >"$work/dev.out" &
-started+=($!)
-until grep -qs '^ready' "$work/dev.out"; do
-	kill -0 $!
-	sleep 0.2
-done
+# start CORES returns once the cluster is ready.
+start() {
+	: >"$work/dev.out"
+	# shellcheck disable=SC2086 # DEV_FLAGS holds several words.
+	${1:+taskset -c "$1"} "$PROGRAM" dev --dir "$work/cluster" --nodes "$NODES" --sealers "$SEALERS" \
+		"${registry_flags[@]}" "${server_flags[@]}" ${DEV_FLAGS:-} >"$work/dev.out" &
+	started=($!)
+	until grep -qs '^ready' "$work/dev.out"; do
+		kill -0 $!
+		sleep 0.2
+	done
+}
+if [ -n "${KEY_CORES:-}" ]; then
+	start "$KEY_CORES"
+	kill $! && wait $!
+fi
+start "${SERVER_CORES:-}"
 echo "ready after $SECONDS s" >&2
 
 bench() {
