@@ -82,35 +82,6 @@ func readyPage(page uintptr) bool {
 	return errno == 0
 }
 
-// Holes are freed every holeInterval, in up to holePages huge pages with each call.
-const holeInterval, holePages = 2 * time.Second, 16
-
-// freeHoles gives the kernel what the runtime has released of the heap's huge pages. Such a hole no longer counts as
-// resident, but the kernel keeps the page whole until it runs short. That hid 700 MB of a 3 GiB node (journal/memory.md).
-func freeHoles(pages []uintptr) {
-	released := []metrics.Sample{{Name: "/memory/classes/heap/released:bytes"}}
-	for before := uint64(0); ; time.Sleep(holeInterval) {
-		awaitLargeHeap()
-		if metrics.Read(released); released[0].Value.Uint64() != before {
-			before = released[0].Value.Uint64()
-			splitHoledPages(pages)
-		}
-	}
-}
-
-// splitHoledPages changes no byte, and leaves whole pages whole. Kernels before 5.4 refuse it.
-func splitHoledPages(pages []uintptr) {
-	for len(pages) > 0 {
-		// Advice on a part of a whole page would split that too.
-		first, n := pages[0]/hugePageBytes, 1
-		for n < min(len(pages), holePages) && pages[n]/hugePageBytes == first+uintptr(n) {
-			n++
-		}
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, first*hugePageBytes, uintptr(n)*hugePageBytes, unix.MADV_COLD)
-		pages = pages[n:]
-	}
-}
-
 // residentBytes returns what the kernel counts of the process's memory, without mapped files, or zero.
 func residentBytes() int64 {
 	var size, resident, files int64

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -63,7 +64,7 @@ func inHugePage(t *testing.T, address uintptr) bool {
 	return entry("/proc/kpageflags", entry("/proc/self/pagemap", uint64(address)/uint64(os.Getpagesize()))&frameMask)&hugeFlag != 0
 }
 
-func TestOnlyHugePagesWithHolesAreSplit(t *testing.T) {
+func TestAHugePageIsSplitOnlyWhileItHasAHole(t *testing.T) {
 	memory, err := unix.Mmap(-1, 0, 3*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		t.Fatal(err)
@@ -78,9 +79,25 @@ func TestOnlyHugePagesWithHolesAreSplit(t *testing.T) {
 	if !inHugePage(t, holed) || !inHugePage(t, whole) {
 		t.Skip("the kernel keeps no huge pages here")
 	}
-	const offset = 8 << 10 // The heap's pieces start anywhere.
-	splitHoledPages([]uintptr{holed + offset, whole + offset})
+	pages := []hugePage{{address: holed, joinLooks: firstJoinLooks}, {address: whole, joinLooks: firstJoinLooks}}
+	lookAt(pages, time.Hour)
 	if inHugePage(t, holed) || !inHugePage(t, whole) || two[0] != 1 || two[hugePageBytes] != 2 {
 		t.Errorf("the page with a hole is huge: %v; the whole one: %v", inHugePage(t, holed), inHugePage(t, whole))
+	}
+	if lookAt(pages, time.Hour) || pages[0].joined {
+		t.Error("a page that is half empty was joined, or is waited for")
+	}
+	for i := hugePageBytes / 2; i < hugePageBytes; i++ {
+		two[i] = 3
+	}
+	_ = unix.Madvise(two, unix.MADV_HUGEPAGE)
+	for range firstJoinLooks {
+		if !lookAt(pages, 0) || pages[0].joined {
+			t.Fatal("a full page does not wait for time to join it")
+		}
+	}
+	// Whether the kernel has a huge page to spare is not up to the test.
+	if lookAt(pages, time.Hour) || !pages[0].joined || pages[1].joined || two[0] != 1 || two[hugePageBytes-1] != 3 {
+		t.Errorf("after the hole was filled: %+v", pages)
 	}
 }

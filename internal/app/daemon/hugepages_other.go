@@ -6,6 +6,6 @@ func adviseHugePages(int64) []uintptr { return nil }
 
 func readyPages([]uintptr) {}
 
-func freeHoles([]uintptr) {}
+func tendHoles([]uintptr) {}
 
 func residentBytes() int64 { return 0 }

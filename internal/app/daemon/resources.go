@@ -76,7 +76,7 @@ func (r Resources) apply(sealer bool) {
 	priority.Enable()
 	if r.MemoryBytes >= minHugePageBytes {
 		pages := adviseHugePages(r.MemoryBytes)
-		go freeHoles(pages)
+		go tendHoles(pages)
 		if !sealer {
 			priority.NewPool(0).Go(func() { readyPages(pages) })
 		}
