@@ -8,6 +8,8 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -17,17 +19,17 @@ import (
 const (
 	// MinMemoryBytes is the smallest budget in which a process works.
 	MinMemoryBytes = 128 << 20
-	// programBytes is what the Go runtime does not count: the program's own pages, and its threads. Those may take
-	// a few MiB more, by which the runtime stays under its limit. That is soft, and is passed by up to one part in overshootShare.
-	programBytes   = 28 << 20
+	// fixedBytes of the budget are never for caches and queues.
+	fixedBytes = 28 << 20
+	// The runtime does not count the program's own pages, nor threadBytes for its threads. Its limit is soft,
+	// and is passed by up to one part in overshootShare.
+	threadBytes    = 3 << 20
 	overshootShare = 16
-	// libraryBytes is for the rest of the program's pages, which are 38 MiB in all with the client of buckets. It comes out of the room for garbage.
-	libraryBytes = 8 << 20
 	// Caches give way to keep one part in garbageShare of that limit for garbage, since the collector
 	// runs each time that fills. Writes give way to keep one in minGarbageShare, or minGarbageBytes.
 	// With less, the collector runs all the time and then gives up the limit.
 	garbageShare, minGarbageShare = 4, 8
-	minGarbageBytes               = 16 << 20
+	minGarbageBytes               = 12 << 20
 	// Those are parts of the heap. However much lies outside it, caches keep one in wholeGarbageShare of both.
 	wholeGarbageShare = 6
 	// A node computes on one core for each coreBytes at most, since each has its scratch memory.
@@ -48,11 +50,26 @@ const (
 
 // runtimeBytes is the part of the budget that the program may allocate.
 func (r Resources) runtimeBytes() int64 {
-	return r.MemoryBytes - programBytes - libraryBytes - r.MemoryBytes/overshootShare
+	return r.MemoryBytes - programBytes() - threadBytes - r.MemoryBytes/overshootShare
+}
+
+// programBytes returns the size of the files that the process has mapped. A kernel may make all of that resident, used or not.
+func programBytes() (sum int64) {
+	self, err := procfs.Self()
+	if err != nil {
+		return fixedBytes // Other systems do not tell.
+	}
+	mappings, _ := self.ProcMaps()
+	for _, m := range mappings {
+		if m.Inode != 0 {
+			sum += int64(m.EndAddr - m.StartAddr)
+		}
+	}
+	return min(max(sum, fixedBytes), MinMemoryBytes/3) // More has another cause, such as the race detector.
 }
 
 // liveBytes is the part of the budget for caches and queues. The rest is room for garbage.
-func (r Resources) liveBytes() int64 { return r.MemoryBytes/4*3 - programBytes }
+func (r Resources) liveBytes() int64 { return r.MemoryBytes/4*3 - fixedBytes }
 
 // shardBytes is the part of the budget that a node's shards may take from its caches.
 func (r Resources) shardBytes() int64 { return r.liveBytes() / 2 }
