@@ -10,6 +10,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Sum returns the CRC-32C of data.
 func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
+// SumOn returns the Sum of some bytes, whose Sum is given, and of the data after them.
+func SumOn(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
+
 // Mend reports whether data has the checksum want, after undoing one flipped bit in
 // either if that is all that is wrong.
 // Worse damage passes for one bit with a chance of 8*len(data) in 2^32, so what

@@ -49,6 +49,11 @@ type hintedPart struct {
 
 // Walk implements codec.Walker.
 func (h *hints) Walk(c *codec.C) {
+	h.walkHead(c)
+	codec.List(c, &h.parts)
+}
+
+func (h *hints) walkHead(c *codec.C) {
 	c.Version(1)
 	codec.Uint(c, &h.from)
 	codec.Uint(c, &h.greatest)
@@ -56,21 +61,41 @@ func (h *hints) Walk(c *codec.C) {
 		codec.Uint(c, &e.Number)
 		codec.Int(c, &e.SizeBytes)
 	})
-	codec.Each(c, &h.parts, func(c *codec.C, p *hintedPart) {
-		codec.Uint(c, &p.set)
-		c.Bytes(&p.lo)
-		c.Bytes(&p.hi)
-		codec.Uint(c, &p.table)
-		codec.Int(c, &p.count)
-		codec.Int(c, &p.logBytes)
-		codec.Int(c, &p.garbageBytes)
-		codec.Uint(c, &p.oldest)
-		codec.Uint(c, &p.newest)
-		codec.Uint(c, &p.minSeq)
-		codec.Uint(c, &p.maxSeq)
-		codec.Int(c, &p.at)
-		c.Bytes(&p.index)
-	})
+}
+
+// Walk implements codec.Walker.
+func (p *hintedPart) Walk(c *codec.C) {
+	codec.Uint(c, &p.set)
+	c.Bytes(&p.lo)
+	c.Bytes(&p.hi)
+	codec.Uint(c, &p.table)
+	codec.Int(c, &p.count)
+	codec.Int(c, &p.logBytes)
+	codec.Int(c, &p.garbageBytes)
+	codec.Uint(c, &p.oldest)
+	codec.Uint(c, &p.newest)
+	codec.Uint(c, &p.minSeq)
+	codec.Uint(c, &p.maxSeq)
+	codec.Int(c, &p.at)
+	c.Bytes(&p.index)
+}
+
+// writeTo writes the encoding of h a part at a time, and returns its checksum. With long keys the whole takes a tenth of a small node.
+func (h *hints) writeTo(w *disk.Writer) (sum uint32) {
+	var piece []byte
+	write := func(walker codec.Walker) {
+		piece = codec.Append(piece[:0], walker)
+		w.Write(piece)
+		sum = disk.SumOn(sum, piece)
+	}
+	write(codec.Func(func(c *codec.C) {
+		h.walkHead(c)
+		codec.Uint(c, new(uint64(len(h.parts))))
+	}))
+	for i := range h.parts {
+		write(&h.parts[i])
+	}
+	return sum
 }
 
 // A hintFile goes when it has no more users: the spills that lie in it, and the next start while it is the newest.
@@ -177,9 +202,9 @@ func (db *DB) continueHints() error {
 			h.sets = h.sets[1:]
 		}
 	}
-	w, index := h.writer, codec.Append(nil, &h.next)
-	name := fmt.Sprintf(tableNameFormat, h.lastNumber, w.Offset(), len(index), disk.Sum(index)) + HintSuffix
-	w.Write(index)
+	w, at := h.writer, h.writer.Offset()
+	sum := h.next.writeTo(w)
+	name := fmt.Sprintf(tableNameFormat, h.lastNumber, at, w.Offset()-at, sum) + HintSuffix
 	if err := w.Publish(name); err != nil {
 		h.writer = nil
 		db.scratch.Retire(w.File)
@@ -248,7 +273,7 @@ func (db *DB) hintPart(s *Set, lo []byte) (hi []byte, _ error) {
 	}
 	if !part.empty() {
 		w.endBlock(part.hi)
-		part.garbageBytes, part.index = had.garbageBytes*min(part.count, had.count)/had.count, codec.Append(nil, &w.spill.table)
+		part.garbageBytes, part.index = had.garbageBytes*min(part.count, had.count)/had.count, bytes.Clone(codec.Append(nil, &w.spill.table))
 	}
 	h.next.parts = append(h.next.parts, part)
 	return part.hi, nil
