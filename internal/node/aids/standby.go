@@ -2,6 +2,7 @@ package aids
 
 import (
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
@@ -34,6 +35,9 @@ func (x *Exchange) StandsBy(s *shards.Shard) bool {
 	pulse := &x.peers.Get(other).Pulse
 	if slow := x.host.SlowDisk(); slow != pulse.SlowDisk {
 		return slow
+	}
+	if unchecked := s.Unchecked(); s.Member() && unchecked != peers.Lists(pulse.Unchecked, s.Shard()) {
+		return unchecked // It has its checks to do.
 	}
 	busier := int(x.host.BusyPercent()) - int(pulse.BusyPercent)
 	return !s.Member() || busier > yieldPercent || first == other && busier > -takeOnPercent

@@ -108,6 +108,25 @@ func TestACensorIsBannedAndLosesItsOtherShards(t *testing.T) {
 	}
 }
 
+func TestAReturningNodeGetsNoShardBackBeforeItsLastCheck(t *testing.T) {
+	for _, learners := range [][]wire.Peer{nil, {4}} {
+		s := newScene(t)
+		s.Shard(0).Primary, s.Shard(0).Learners = 2, learners
+		handBacks := func(r wire.Report) int {
+			r.Boot, r.HasHealth, r.Epoch, r.Loads = s.Node(1).Boot, true, s.Epoch, []wire.Load{{Shard: 0}}
+			s.tracker.Hear(s.Node(1).CurrentBoot(), &r)
+			return len(s.HandBacks(new(ledger.Seal), nil, 10, s.now))
+		}
+		s.Beat += 100
+		if handBacks(wire.Report{Unready: []uint32{1}, Lags: []wire.Lag{{Shard: 1, Unchecked: true}}}) > 0 {
+			t.Errorf("with learners %v it gets shard 0 while it checks shard 1", learners)
+		}
+		if handBacks(wire.Report{}) != 1 {
+			t.Errorf("with learners %v it does not get shard 0 afterwards", learners)
+		}
+	}
+}
+
 // Such complaints can stand for long, in which an idle shard gets no cut.
 func TestComplaintsOfABypassDoNotDateALaterTrouble(t *testing.T) {
 	s := newScene(t)

@@ -64,9 +64,19 @@ func (a *Arbiter) mayTakeOver(shard *ledger.Shard, p wire.Peer) bool {
 	return steady(p) && (unfitness == 0 || unfitness < a.unfitness(shard, shard.Primary) && !slices.ContainsFunc(shard.Members, fitter))
 }
 
-// mustGo reports whether a shard's primary is unfit, or holds up a move.
+// mustGo reports whether a shard's primary is unfit, or holds up a move. The learners of a preferred member
+// that is starting only stood by for it.
 func (a *Arbiter) mustGo(shard *ledger.Shard) bool {
-	return a.unfitness(shard, shard.Primary) > 0 || a.state.Node(shard.Primary).Standing != ledger.Active || len(shard.Learners) > 0
+	return a.unfitness(shard, shard.Primary) > 0 || a.state.Node(shard.Primary).Standing != ledger.Active ||
+		len(shard.Learners) > 0 && !a.health.Starting(shard.Members[0])
+}
+
+// awaitsChecks reports whether the preferred member is too early in its start to lead a shard. Readers ask the primary first,
+// so it is not to be one that cannot prove yet, unless neither can. And their work would delay its other checks.
+func (a *Arbiter) awaitsChecks(shard *ledger.Shard) bool {
+	preferred := shard.Members[0]
+	return a.health.Lag(preferred, shard.Shard).Unchecked && !a.health.Lag(shard.Primary, shard.Shard).Unchecked ||
+		a.health.Starting(preferred) && !a.health.Starting(shard.Primary)
 }
 
 // preferAnother appends the change that puts a member who is not faulty first, so that
@@ -91,8 +101,7 @@ func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *l
 	if state.BeatsSince(last.epoch) < last.gap {
 		return changes
 	}
-	// Readers ask the primary first, so it is not to be one that cannot prove yet, unless neither can.
-	if a.health.Lag(preferred, shard.Shard).Unchecked && !a.health.Lag(shard.Primary, shard.Shard).Unchecked && !a.mustGo(shard) {
+	if a.awaitsChecks(shard) && !a.mustGo(shard) {
 		return changes
 	}
 	nodeBoot, holds := a.health.Holds(state, shard.Shard, preferred)

@@ -218,6 +218,11 @@ func (t *Tracker) Lag(p wire.Peer, shard uint32) wire.Lag {
 	return wire.Lag{}
 }
 
+// Starting reports whether p last said that it has yet to check some copy after its start.
+func (t *Tracker) Starting(p wire.Peer) bool {
+	return slices.ContainsFunc(t.last(p).lags, func(l wire.Lag) bool { return l.Unchecked })
+}
+
 // Unsettle has p, which has just failed as a primary, count as steady only from its next
 // report. Its last one may be recent enough for it to be handed its shards straight back.
 func (t *Tracker) Unsettle(p wire.Peer) {
