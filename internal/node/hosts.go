@@ -68,8 +68,6 @@ func (h recoveryHost) ProvenElsewhere(c *recovery.Copy) bool {
 	return h.n.peers.Provers(h.shard(c)) > 0
 }
 
-func (h recoveryHost) Late() bool { return h.n.queue.Late() }
-
 func (h recoveryHost) MayRepair(c *recovery.Copy) bool {
 	return !h.n.upkeep.Dropping() && !h.n.room.Stuck() && (c.Oversized() || !h.n.room.Declines(h.shard(c)))
 }

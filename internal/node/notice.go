@@ -130,8 +130,7 @@ func (n *Node) setState(s *shards.Shard, old wire.ShardState, state *wire.ShardS
 		n.schedule.NewGeneration(s, old.Primary == state.Primary)
 		n.links.NewGeneration(s)
 		if p := n.peers.Get(old.Primary); s.Leads() && p != nil && n.peers.Failing(p) {
-			// Reading the shard's heads ahead, and spilling to make room for them, would take half of the core from its first batches.
-			n.commits.PutOffTidying(n.schedule.Rescue(s) + n.session.Interval()/2)
+			n.schedule.Rescue(s)
 		}
 	}
 	return followed != s.Follows() || !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||

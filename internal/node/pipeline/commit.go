@@ -107,9 +107,6 @@ func (c *Committer) Lull(until time.Duration) { c.lullAt = until }
 // Tidy starts the store's background work.
 func (c *Committer) Tidy() { c.tidier.start() }
 
-// PutOffTidying lets none of that begin before the given time.
-func (c *Committer) PutOffTidying(until time.Duration) { c.tidier.restsUntil = until }
-
 // Retire queues the next sealed cut that s has computed, and returns it, or nil if there is none.
 // If the cut splits s, it also returns the upper half that has started from it, if that has.
 func (c *Committer) Retire(s *shards.Shard) (_ *replica.Retirement, half *shards.Shard) {

@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"errors"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -18,18 +17,14 @@ type tidier struct {
 	again bool
 	// behind says that one piece after another was not keeping up, when the last ended.
 	behind bool
-	// No piece begins before restsUntil.
-	restsUntil time.Duration
 }
 
 // start is called whenever the store may have work: after a commit, and each epoch.
 func (t *tidier) start() {
-	if t.again = t.running > 0; !t.again && !t.rests() {
+	if t.again = t.running > 0; !t.again {
 		t.run()
 	}
 }
-
-func (t *tidier) rests() bool { return t.env.Now() < t.restsUntil }
 
 func (t *tidier) run() {
 	t.running, t.again = t.running+1, false
@@ -49,7 +44,7 @@ func (t *tidier) run() {
 		if t.running--; err != nil && !errors.Is(err, store.ErrDiskFull) {
 			t.env.Log().Warn("tidying the store failed", "error", err)
 		}
-		for err == nil && !t.rests() && (more && t.running < wanted || t.again && t.running == 0) {
+		for err == nil && (more && t.running < wanted || t.again && t.running == 0) {
 			t.run()
 		}
 	})

@@ -209,14 +209,8 @@ func (m *Manager) Start() (jobs []Job) {
 	return append(jobs, m.startChecks()...)
 }
 
-// turns returns how many jobs may run. They share the cores equally with the node's batches, so fewer do when those are late.
-func (m *Manager) turns() int {
-	turns := max(2, m.env.Cores())
-	if m.host.Late() {
-		return turns / 2
-	}
-	return turns
-}
+// turns returns how many jobs may be under way. The scheduler says when each computes.
+func (m *Manager) turns() int { return max(2, m.env.Cores()) }
 
 // quick reports whether the chore of c may share a job. The others may take seconds,
 // and all of a job's copies gather batches until the last is done.

@@ -43,8 +43,6 @@ type Host interface {
 	Delivering(c *Copy, since time.Duration, epoch uint64) bool
 	// ProvenElsewhere reports whether another member is known to serve the shard.
 	ProvenElsewhere(c *Copy) bool
-	// Late reports whether the node's batches have lately waited too long for a core.
-	Late() bool
 	// MayRepair reports whether the node has the room for a repair of c.
 	MayRepair(c *Copy) bool
 	// Reserve begins to count the memory that fetching a cut of c takes.

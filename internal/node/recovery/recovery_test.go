@@ -21,8 +21,8 @@ const self wire.Peer = 1
 
 // A fake is a node with one copy, of shard 0. A call of any method that it lacks panics.
 type fake struct {
-	vital, late bool
-	proven      []uint32 // the shards that another member serves
+	vital  bool
+	proven []uint32 // the shards that another member serves
 	Host
 	Index
 	*Manager
@@ -63,7 +63,6 @@ func (f *fake) Sources(*Copy) []Source                       { return nil }
 func (f *fake) Delivering(*Copy, time.Duration, uint64) bool { return f.delivering }
 func (f *fake) ProvenElsewhere(c *Copy) bool                 { return slices.Contains(f.proven, c.Shard()) }
 func (f *fake) Opened(*Copy)                                 { f.open = true }
-func (f *fake) Late() bool                                   { return f.late }
 func (f *fake) MayRepair(*Copy) bool                         { return !f.full }
 func (f *fake) Reserve(*Copy) Reservation                    { return unlimited{} }
 func (f *fake) OldestID() uint64                             { return 0 }

@@ -21,10 +21,9 @@ type rescue struct {
 }
 
 // Rescue is called when this node has become the primary of s in place of one that has failed.
-// It returns until when the shard's writes are closed without waiting for a round.
-func (sc *Schedule) Rescue(s *shards.Shard) (until time.Duration) {
+// For an epoch the shard's writes are then closed without waiting for a round.
+func (sc *Schedule) Rescue(s *shards.Shard) {
 	sc.rescue.shards, sc.rescue.until = append(sc.rescue.shards, s), sc.env.Now()+sc.session.Interval()
-	return sc.rescue.until
 }
 
 func (r *rescue) due() time.Duration {
