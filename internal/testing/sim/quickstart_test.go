@@ -99,6 +99,7 @@ func TestAidsBesideUndiscoveredDamageLoseNothing(t *testing.T) {
 			damaged.stop()
 			r.mar(damaged, b, scarred(0))
 			r.restartSlowToCheck(damaged)
+			r.restartSlowToCheck(third) // Or the damaged one would stand by.
 			r.await("aids", func() bool {
 				return r.put(keyName(1))[0] != nil && damaged.node().Status().MultiproofBatches > 0
 			})
