@@ -319,9 +319,9 @@ func BenchmarkWindow(b *testing.B) {
 }
 
 // BenchmarkSealer runs an epoch in which 8,192 shards change, and the check of
-// it by a node that holds 1,536 of them.
+// it by a node that holds half of them.
 func BenchmarkSealer(b *testing.B) {
-	const inUse, onNode = 8192, 1536
+	const inUse, onNode = 8192, 4096
 	f, random := newFullScale(b, 2), newRandom(1)
 	var (
 		deedKeys []Point

@@ -137,9 +137,8 @@ func (d *byDigit) sum(b *sumSet, e *equation) (timesDigits Point) {
 }
 
 // checkWeight returns a weight for a node's check of terms and openings, which a dishonest peer
-// may have chosen. It is never zero, so one bad point never passes, and errors cancel once in
-// 2^62 checks: the generator is ChaCha8, seeded by the system. Whether good points pass does
-// not depend on the weights, so a simulation stays repeatable.
+// may have chosen. Errors pass once in 2^62 checks: the generator is ChaCha8, seeded by the system.
+// Whether good points pass does not depend on the weights, so a simulation stays repeatable.
 func checkWeight() int64 { return 1 + rand.Int64N(1<<62) }
 
 // A SealedTop is what the sealers say of one shard at one epoch.
@@ -172,34 +171,38 @@ func (c *Checker) topsEquation(root Point, tops []SealedTop) (_ *equation, ok bo
 			return nil, false
 		}
 	}
-	var (
-		a          byDigit
-		own, b     weighted
-		total, one Scalar
-	)
-	for i, deed := range c.deedPoints(tops) {
-		t, r := &tops[i], int64(1) // One claim needs no weight of its own, and a small node may have no other.
-		if i > 0 {
-			r = checkWeight()
+	// The weights are the differences of random numbers. That is as sound as independent ones are, and neighbours
+	// that share an A then give it one short weight. The first is 1, since a small node may have no other.
+	marks := make([]int64, 1+len(tops))
+	for i := range tops {
+		if marks[1+i] = 1; i > 0 {
+			marks[1+i] = checkWeight()
 		}
-		for j, l := range c.top {
-			a[j][int(t.Shard)/l.under%l.radix].put(t.Opening.A[j], r)
-		}
-		own.put(deed, -r)
-		own.put(t.Data, -r)
-		b.put(t.Opening.B, -r)
-		total.Add(&total, one.SetInt64(r))
 	}
-	var (
-		e            equation
-		work         sumSet
-		roots, minus Point
-	)
-	work.move(&roots, []Point{root}, []Scalar{total})
-	work.weigh(&minus, own.points, own.weights)
-	work.weigh(&e.one, b.points, b.weights)
-	timesDigits := a.sum(&work, &e)
-	work.weigh(&e.b, []Point{roots, minus, timesDigits}, []int64{c.l, c.l, 1})
+	work := batches.Get()
+	defer batches.Put(work)
+	var a byDigit
+	for j, l := range c.top {
+		for lo, hi := 0, 0; lo < len(tops); lo = hi {
+			node, point := int(tops[lo].Shard)/l.under, &tops[lo].Opening.A[j]
+			for hi < len(tops) && int(tops[hi].Shard)/l.under == node && tops[hi].Opening.A[j] == *point {
+				hi++
+			}
+			a[j][node%l.radix].put(*point, marks[hi]-marks[lo])
+		}
+	}
+	own, bs, weights := c.deedPoints(tops), make([]Point, len(tops)), make([]int64, len(tops), len(tops)+1)
+	for i := range tops {
+		work.add(&own[i], tops[i].Data)
+		bs[i], weights[i] = tops[i].Opening.B, marks[i]-marks[i+1]
+	}
+	work.run()
+	var e equation
+	var others Point
+	work.weigh(&others, append(own, root), append(weights, marks[len(tops)]))
+	work.weigh(&e.one, bs, weights)
+	timesDigits := a.sum(work, &e)
+	work.weigh(&e.b, []Point{others, timesDigits}, []int64{c.l, 1})
 	work.run()
 	return &e, true
 }
@@ -235,7 +238,7 @@ func (c *Checker) deedPoints(tops []SealedTop) []Point {
 	}
 	b.run()
 
-	points := make([]Point, len(tops))
+	points := make([]Point, len(tops), len(tops)+1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, t := range tops {

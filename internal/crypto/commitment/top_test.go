@@ -131,6 +131,31 @@ func TestCheckTopsRefusesEachChange(t *testing.T) {
 	}
 }
 
+// Neighbours share A's and random numbers, so their errors are the likeliest to cancel.
+func TestNeighboursTopsCannotCoverForEachOther(t *testing.T) {
+	r := newRegistry(t, committest.Small())
+	wrong := r.Params.SlotBase(0, 0)
+	opposite := *new(Point).Neg(&wrong)
+	for name, field := range map[string]func(*commitment.SealedTop) *Point{
+		"data":    func(s *commitment.SealedTop) *Point { return &s.Data },
+		"first A": func(s *commitment.SealedTop) *Point { return &s.Opening.A[0] },
+		"last A":  func(s *commitment.SealedTop) *Point { return &s.Opening.A[1] },
+		"B":       func(s *commitment.SealedTop) *Point { return &s.Opening.B },
+	} {
+		for _, added := range [][]Point{{wrong}, {wrong, wrong}, {wrong, opposite}, {wrong, wrong, wrong, wrong}} {
+			for first := range len(r.sealedTops()) - len(added) + 1 {
+				tops := r.sealedTops()
+				for i, p := range added {
+					*field(&tops[first+i]) = plus(*field(&tops[first+i]), p)
+				}
+				if err := r.Checker.CheckTops(r.top.Root(), tops); !errors.Is(err, commitment.ErrBadTop) {
+					t.Errorf("%d errors in %s from shard %d on: got %v, want ErrBadTop", len(added), name, first, err)
+				}
+			}
+		}
+	}
+}
+
 // added returns a report with a point added to its data and to each term.
 func added(r commitment.Report, data Point, terms ...Point) commitment.Report {
 	r = commitment.Report{Data: plus(r.Data, data), Terms: slices.Clone(r.Terms)}
