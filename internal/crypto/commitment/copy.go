@@ -50,7 +50,7 @@ func (p *Prover) WholeCopy(seq uint64) (Copy, bool) { return p.copyOf(seq, true)
 func (p *Prover) copyOf(seq uint64, whole bool) (Copy, bool) {
 	all := *p.versions.Load()
 	i, found := search(all, seq)
-	if !found {
+	if !found || all[i].version.isCoarse(p.slice.checker) { // A backup that has taken over may have no more than that.
 		return Copy{}, false
 	}
 	v := all[i].version

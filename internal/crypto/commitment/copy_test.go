@@ -145,3 +145,44 @@ func TestAHastyRequestHasNoCopyChecked(t *testing.T) {
 		t.Errorf("after the check: %v", hasty[0].Err)
 	}
 }
+
+func TestABackupThatTakesOverSendsNoCoarseTerms(t *testing.T) {
+	p := newPair(t, 50)
+	if err := p.adopt(p.write(0)); err != nil {
+		t.Fatal(err)
+	}
+	p.backup.KeepCopy(p.seq, p.Data, false)
+	if c, ok := p.backup.WholeCopy(p.seq); ok {
+		p.backup = p.setup.Prover(t, testShard)
+		if err := p.adopt(c); err != nil {
+			t.Errorf("the next backup was sent a copy, and says: %v", err)
+		}
+	}
+}
+
+func TestAWrongCopyThatNobodyReadsSpoilsOneCheck(t *testing.T) {
+	good, bad := newPair(t, 50), newPair(t, 50)
+	var states []commitment.State
+	for _, p := range []*pair{good, bad} {
+		if err := p.adopt(p.write(0)); err != nil || !p.open(3) || !p.open(20) || !p.open(40) {
+			t.Fatal("the backup is not ready:", err)
+		}
+		c := p.write(1)
+		if p == bad {
+			c.Points[2].Double(&c.Points[2])
+		}
+		if p.backup.Receive(&c); !p.backup.WorthChecking(p.seq) {
+			t.Fatal("a copy that was read is not worth checking")
+		}
+		states = append(states, commitment.State{Prover: p.backup, Seq: p.seq, Data: p.Data})
+	}
+	if err := commitment.Check(states); !errors.Is(err, commitment.ErrBadCopy) {
+		t.Fatalf("got %v, want ErrBadCopy", err)
+	}
+	if !good.ready(3) || !good.ready(20) || !good.backup.WorthChecking(good.seq) {
+		t.Error("the good copy is not served, or not worth checking again")
+	}
+	if bad.backup.WorthChecking(bad.seq) {
+		t.Error("the wrong copy would fail the next epoch's check too")
+	}
+}

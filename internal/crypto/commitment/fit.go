@@ -62,6 +62,9 @@ func settle(suspects []suspect) (err error) {
 		if len(suspects) == 1 {
 			first.prover.dropCopy(first.version)
 		}
+		for _, s := range suspects {
+			s.prover.slice.demand.credit.Store(0) // Or a wrong copy of an idle shard would fail every epoch's check.
+		}
 		return ErrBadCopy
 	case len(own) < len(suspects):
 		return errors.Join(settle(own), settle(slices.DeleteFunc(suspects, func(s suspect) bool { return !copied(s) })))
