@@ -78,6 +78,8 @@ We had expected the check of the attestations and the openings to be the whole c
 the openings are one step among several. If idle machines also miss the aim, the next thing to try is to compute
 sums and openings from the entry while it is being committed, and show them only afterwards.
 
+Much of this path has since [moved ahead of the seal](seal-to-notice.md).
+
 ## CPU for each epoch
 
 The sealers' work counts toward the cost of a write. These are the CPU-ms that all five use for an epoch in which 8,192 shards change, in `BenchmarkSeal`.

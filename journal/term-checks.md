@@ -51,7 +51,7 @@ Each kind of work ahead of readers goes on until it has cost, without a read, ab
 | Work | Begins | Ends |
 |---|---|---|
 | A primary moves a family's leaf | With its first read | When the shard has changed twice over without a read |
-| A backup checks copies with the epoch | With a read | After 1,024 changed slots without one |
+| A backup checks copies with the epoch | With [a second read](full-shards.md#what-was-built) | When it has fewer reads than one for 256 changed slots |
 | A backup keeps its readers' leaves, and multiplies only the slots that have changed since | With a read | As in the first row |
 | A backup moves terms of its own | While it has a read for every six changed slots, and the memory | When it has fewer, or the shard is hot |
 | An idle primary makes its terms | When it leads, and no batch waits for a core | |
