@@ -74,6 +74,7 @@ type Cache struct {
 	checking  int // jobs
 	sources   map[wire.Peer]*source
 	usual     time.Duration // from a request to the pages that it brought
+	lateAt    time.Duration // see late
 	lastID    uint64
 	due       time.Duration
 
@@ -96,7 +97,7 @@ type Counts struct {
 
 // New returns an empty Cache.
 func New(cfg Config) *Cache {
-	c := &Cache{cfg: cfg, env: cfg.Env, sources: map[wire.Peer]*source{}, due: never}
+	c := &Cache{cfg: cfg, env: cfg.Env, sources: map[wire.Peer]*source{}, due: never, lateAt: never}
 	c.table.Store(new([]*Shard))
 	c.behindAt.Store(int64(never))
 	c.byKey.Store(&map[stateKey]*state{})

@@ -32,6 +32,8 @@ const (
 	refusalRest = 100 * time.Millisecond
 	// No source is left before slowFactor times the usual time to a useful reply, in which each counts for one part in usualReplies.
 	slowFactor, usualReplies = 8, 4
+	// lateTime is several round trips to a source that keeps up.
+	lateTime = 50 * time.Millisecond
 	// retryGap is the pause after a source has had nothing yet.
 	retryGap = 5 * time.Millisecond
 )
@@ -192,6 +194,7 @@ func (c *Cache) askAll(now time.Duration) {
 	if !slices.IsSortedFunc(c.queue, earlyLast) {
 		slices.SortStableFunc(c.queue, earlyLast)
 	}
+	late := c.late()
 	for i := 0; i < len(c.queue); i++ { // A need that ends may add another.
 		n := c.queue[i]
 		if n.seen == n.state.pages.Load() && slices.Contains(full, n.line) && now < n.began+needLife && !n.ended {
@@ -203,7 +206,7 @@ func (c *Cache) askAll(now time.Duration) {
 		case n.ended:
 		case c.met(n):
 			c.end(n, true)
-		case s == nil || now >= n.began+needLife || c.find(&n.state.name) != n.state, n.early && !s.heads(n.state):
+		case s == nil || now >= n.began+needLife || c.find(&n.state.name) != n.state, n.early && !s.heads(n.state), n.stray && late:
 			c.end(n, false)
 		case s.fences == nil && s.stripsNeed.ended:
 			n.refused = s.stripsNeed.refused
@@ -224,6 +227,19 @@ func (c *Cache) askAll(now time.Duration) {
 		c.env.Send(a.to, &a.message)
 	}
 	c.asks = append(c.asks, drafts...)
+}
+
+// late reports whether the cache has been fetching pages of its own for lateTime, which it has never had or for which readers wait.
+func (c *Cache) late() bool {
+	owed := func(n *need) bool {
+		return !n.ended && !n.stray && n.kind == wire.WantsPages && (n.whole || len(n.waiters) > 0) && !c.isOld(&n.state.name)
+	}
+	if !slices.ContainsFunc(c.queue, owed) && !slices.ContainsFunc(c.open, func(a *ask) bool { return slices.ContainsFunc(a.needs, owed) }) {
+		c.lateAt = never
+	} else if c.lateAt == never {
+		c.lateAt = c.env.Now() + lateTime
+	}
+	return c.env.Now() >= c.lateAt
 }
 
 // onItsWay reports whether some of a need's pages have been asked for already, in whichever state. The need

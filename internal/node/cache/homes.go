@@ -61,8 +61,10 @@ func (s *Shard) home(h int) wire.Peer {
 func (s *Shard) groupOf(i int) int { return (2*i + 1) * s.homes() / (2 * len(s.Caches)) }
 
 // stripOf returns the strip that holds key. There must be fences.
-func (s *Shard) stripOf(key []byte) int {
-	return max(0, sort.Search(len(s.fences), func(i int) bool { return bytes.Compare(s.fences[i], key) > 0 })-1)
+func (s *Shard) stripOf(key []byte) int { return stripAmong(s.fences, key) }
+
+func stripAmong(fences [][]byte, key []byte) int {
+	return max(0, sort.Search(len(fences), func(i int) bool { return bytes.Compare(fences[i], key) > 0 })-1)
 }
 
 func (s *Shard) strip(i int) wire.KeyRange {
@@ -103,6 +105,14 @@ func (s *Shard) Strips() [][]byte {
 		return *fences
 	}
 	return nil
+}
+
+// Owner returns the cache that clients ask about key, or zero if that is not known.
+func (s *Shard) Owner(key []byte) wire.Peer {
+	if fences := s.Strips(); fences != nil && len(s.Caches) > 0 {
+		return s.Caches[stripAmong(fences, key)*len(s.Caches)/len(fences)]
+	}
+	return 0
 }
 
 // owns reports whether a cache is a strip's home, or the one that clients ask about it.

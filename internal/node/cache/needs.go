@@ -25,7 +25,10 @@ type need struct {
 	hash  valueHash     // of the value that is needed
 	named *keyNeed      // its place in state.keys, if it is for one key
 	// direct says that another cache takes this one for the home, so only members are asked.
-	direct  bool
+	direct bool
+	// stray says that it is for a page that another cache owns, and that this one has never had. Clients ask that when
+	// the owner is slow, so caches that are all slow would give each other more and more to fetch. A late cache refuses it.
+	stray   bool
 	whole   bool // it is for pages, of which no state has the first
 	began   time.Duration
 	since   time.Duration // when it came to its present source
@@ -145,29 +148,32 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 	if base == nil && s != sh.latest && s.name.Epoch != wire.NoEpoch && s.name.Shard == sh.Shard && c.find(&sh.latest.name) == sh.latest {
 		return c.demand(sh.latest, key, direct) // Readers of ten epochs would each have the page sent whole.
 	}
-	if sh.fences != nil && !c.isOld(&s.name) && c.readsAhead(sh, s, key, base == nil, direct) {
-		n := c.needRange(s, sh.strip(sh.stripOf(key)), direct)
-		if base == nil && sh.owns(c.cfg.Self, sh.stripOf(key)) {
+	owned := sh.fences != nil && sh.owns(c.cfg.Self, sh.stripOf(key))
+	var n *need
+	if sh.fences != nil && !c.isOld(&s.name) && c.readsAhead(sh, s, key, base == nil && (owned || direct)) {
+		if n = c.needRange(s, sh.strip(sh.stripOf(key)), direct); base == nil && owned {
 			if sh.missedStrips++; sh.missedStrips == homeMisses {
 				c.fill(sh)
 			}
 		}
-		return n
+	} else {
+		n = c.needKey(s, keyNeed{string(key), wire.WantsPages, direct})
 	}
-	return c.needKey(s, keyNeed{string(key), wire.WantsPages, direct})
+	n.stray = base == nil && sh.fences != nil && !owned && !direct
+	return n
 }
 
 // A strip is fetched whole at its owner's first miss, and otherwise at the strayMisses'th in one state. Its
 // pages then cost little more than one does alone, which takes a round trip and a pairing.
 const strayMisses = 2
 
-// readsAhead counts a miss, and reports whether key's whole strip is now to be fetched. first says that no state has the page.
-func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first, direct bool) bool {
+// readsAhead counts a miss, and reports whether key's whole strip is now to be fetched. first says that no state has the page, which is the cache's own.
+func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first bool) bool {
 	misses := &s.misses[sh.stripOf(key)]
 	if *misses >= strayMisses || s.keys[keyNeed{key: string(key)}] != nil {
 		return false
 	}
-	if *misses++; first && (direct || sh.owns(c.cfg.Self, sh.stripOf(key))) {
+	if *misses++; first {
 		*misses = strayMisses
 	}
 	return *misses == strayMisses

@@ -182,7 +182,11 @@ func (s *Service) endCachedRead(waits patience, cut *cache.Cut, key []byte, err 
 	} else if errors.Is(err, line.ErrBusy) {
 		code = httpwire.Overloaded
 	}
-	return s.elsewhere(key, nil, code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err)
+	var owner []wire.Peer
+	if cached := s.cfg.Cache.ShardOf(key); cached != nil && errors.Is(err, cache.ErrMissing) && cached.Owner(key) != 0 {
+		owner = append(owner, cached.Owner(key))
+	}
+	return s.elsewhere(key, owner, code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err)
 }
 
 var errLongRange = errors.New("a cache serves only short ranges")

@@ -1,17 +1,27 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 )
 
+// referral returns the first node that a refusal names, or zero.
+func referral(err error) wire.Peer {
+	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && len(refusal.Nodes) > 0 {
+		return refusal.Nodes[0].ID
+	}
+	return 0
+}
+
 // flood has every cache read a random key at its newest epoch once in each gap, and writes a key in each epoch, until
-// stop is called. That returns how many reads were answered and refused.
+// stop is called. That returns how many reads were answered, and how many were refused and not referred to another cache.
 func (h *hotCluster) flood(gap time.Duration) (stop func() (answered, refused int)) {
 	var answered, refused int
 	stopped := false
@@ -22,7 +32,7 @@ func (h *hotCluster) flood(gap time.Duration) (stop func() (answered, refused in
 			h.read(h.process(id), func(s *reads.Service) error { return h.keyAt(s.Newest().Epoch, key)(s) }, func(err error) {
 				if err == nil {
 					answered++
-				} else {
+				} else if !slices.Contains(h.shard().Caches, referral(err)) {
 					refused++
 				}
 			})
@@ -78,5 +88,57 @@ func TestSlowMembersGetNoMoreWorkThanQuickOnes(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestALateCacheRefersAnothersKeyToItsOwner(t *testing.T) {
+	h := newHotCluster(t, 4)
+	first, last := h.process(h.shard().Caches[0]), h.process(h.shard().Caches[3])
+	h.proveAll(last, h.epoch(), keyCount-1, keyCount)
+	h.slowMembers(h.interval / 2)
+	for _, key := range []int{0, keyCount / 12, keyCount / 6} {
+		service := first.node().Reads()
+		first.Go(func() { _ = h.keyAt(h.epoch(), keyName(key))(service) }, nil)
+	}
+	h.Run(h.interval / 8)
+	if err := h.ask(first, h.keyAt(h.epoch(), keyName(keyCount-1))); referral(err) != last.ID {
+		t.Errorf("while it waited for its own pages it answered %v, want a referral to %v", err, last.ID)
+	}
+	h.slowMembers(0)
+	h.seals(3)
+	h.proveAll(first, first.node().Reads().Newest().Epoch, keyCount-1, keyCount)
+}
+
+func TestAMemberThatIsBehindWithItsCachesRefusesItsOwnReaders(t *testing.T) {
+	h := newHotCluster(t, 16)
+	primary := h.process(h.shard().Primary)
+	h.slowMembers(h.interval / 2)
+	stop := h.flood(h.interval / 8)
+	h.Run(h.interval)
+	if err := h.ask(primary, h.keyAt(h.epoch()-1, keyName(0))); err == nil {
+		t.Error("it answered a reader while the homes waited")
+	}
+	stop()
+	h.slowMembers(0)
+	h.seals(3)
+	h.proveAll(primary, h.epoch()-1, 0, 1)
+}
+
+func TestAPrimaryTellsItsCachesOfOneStateAnEpoch(t *testing.T) {
+	const epochs = 4
+	h, told := newHotCluster(t, 1, func(l *layout) { l.memoryBytes = 256 << 20 }), 0
+	computed := h.shard().Cut.Seq
+	h.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if _, ok := m.(*wire.Upcoming); ok {
+			told++
+		}
+	}
+	for i := range 4 * epochs { // Each large write fills a message, and is closed at once.
+		h.submit(h.shard().Primary, h.newWrite(keyName(i), func(w *wire.Write) { w.Value = make([]byte, 1<<20) }))
+		h.submit(h.shard().Primary, h.newWrite(keyName(keyCount-1-i)))
+		h.Run(h.interval / 4)
+	}
+	if batches := h.shard().Cut.Seq - computed; batches < 2*epochs || told > epochs+1 {
+		t.Errorf("it told of %d states out of %d, in %d epochs", told, batches, epochs)
 	}
 }
