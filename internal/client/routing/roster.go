@@ -232,6 +232,21 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	return order
 }
 
+// sparingMembers returns the start of a first round's order. While the two caches of a key answer, be it only to refuse,
+// a read stays with them. The reads that busy caches shed would keep the members from supplying those.
+func (r *Route) sparingMembers(order []*remote.Node) []*remote.Node {
+	roster, at := r.roster.Load(), remote.Now()
+	if !r.cached || roster == nil || roster.of != r || !roster.wide {
+		return order
+	}
+	if slices.ContainsFunc(order[:2], func(n *remote.Node) bool {
+		return failed(n) || n.Quiet() || n.SilentFor(at) > longStall || slices.Contains(roster.members, n)
+	}) {
+		return order
+	}
+	return order[:2]
+}
+
 // Relief returns the holder for which a read of key should wait, if it is now in
 // from's queue, or nil if the shard is not hot or that queue is short. The backlog
 // that grew before the caches came thus reaches each as it has room.

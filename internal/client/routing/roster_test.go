@@ -62,6 +62,64 @@ func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 	}
 }
 
+func TestAReadLeavesTheMembersAloneWhileItsCachesAnswer(t *testing.T) {
+	r := hotRoute(8, 8)
+	for _, n := range r.Holders {
+		n.Heard()
+	}
+	asked := func() []*remote.Node { return r.sparingMembers(r.readOrder([]byte{0}, httpwire.Optional{}, keyPace())) }
+	if got := asked(); !slices.Equal(got, r.Holders[testMembers:][:2]) {
+		t.Errorf("the first round has %d nodes, want the key's cache and the next", len(got))
+	}
+	for _, n := range r.Holders[testMembers:] {
+		n.ShunAsLiar()
+	}
+	if !slices.Contains(asked(), r.Holders[0]) {
+		t.Error("all the caches have failed, and the first round has no member")
+	}
+}
+
+func TestACacheThatSeemsFarMovesNoOthersKeys(t *testing.T) {
+	const caches, slow = 8, testMembers + 4
+	r, d := hotRoute(caches, caches), remote.NewDirectory(t.Context(), 0, "")
+	for i, n := range r.Holders {
+		d.Locate(n, "")
+		n.Replied(time.Millisecond * time.Duration(1+100*oneIf(i == slow)))
+	}
+	for key := range testKeys {
+		if got, own := firstAsked(r, key), testMembers+key*caches/testKeys; (got == own) != (own != slow) {
+			t.Fatalf("key %d of holder %d went to holder %d", key, own, got)
+		}
+	}
+}
+
+func TestACrowdDividesTheKeysByStripsUnlessItIsAfterOne(t *testing.T) {
+	const caches = 8
+	var strips fences
+	for key := 1; key < testKeys; key++ {
+		strips = append(strips, []byte{byte(key)})
+	}
+	for _, c := range []struct {
+		read [][]byte
+		want bool
+	}{{nil, false}, {[][]byte{{7}, {7}, {7}}, false}, {[][]byte{{7}, {200}}, true}, {append(slices.Repeat([][]byte{{7}}, 20), []byte{200}), false}} {
+		r := hotRoute(caches, caches)
+		r.spread.Store(&spread{next: c.read})
+		r.strips.fences.Store(&strips)
+		roster := r.rosterAt(int64(remote.Now()))
+		if got := roster.fences != nil; got != c.want || got && roster.stripOf([]byte{100})/2 != 100*caches/testKeys {
+			t.Errorf("after reads of %v it goes by strips: %v, want %v", c.read, got, c.want)
+		}
+	}
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
 func TestOnlyTheKeysOfAFailedCacheMoveHalfToEachSide(t *testing.T) {
 	const caches, failed = 8, testMembers + 4
 	r := hotRoute(caches, caches)

@@ -199,6 +199,9 @@ func (r *Router) Holders(key []byte, epoch httpwire.Optional, round int) []*remo
 	route := t.Find(key)
 	order := route.readOrder(key, epoch, r.asker.KeyPace)
 	if r.wantStrips(route, key); round == 0 && len(order) > 0 {
+		if !epoch.Set {
+			return route.sparingMembers(order)
+		}
 		return order
 	}
 	if r.Refresh(); round > 1 {

@@ -214,6 +214,8 @@ type Heat struct {
 	Overrun bool
 	// BusyPercent is how much of those cores is taken, by anyone; zero if not known.
 	BusyPercent uint8
+	// Refusing says that a cache has lately had no pages or no time for some of these reads.
+	Refusing bool
 }
 
 // Walk implements codec.Walker.
@@ -222,6 +224,7 @@ func (h *Heat) Walk(c *codec.C) {
 	codec.Uint(c, &h.ReadsPerSecond)
 	c.Bool(&h.Overrun)
 	codec.Uint(c, &h.BusyPercent)
+	c.Bool(&h.Refusing)
 }
 
 // Load is a replica's size, and its traffic since the last report of it.

@@ -173,13 +173,13 @@ func (c *Cache) Assign(m *wire.Assignment) {
 
 // shardFor returns the Shard of a state. Both halves of a split go on from the pages of the whole.
 func (c *Cache) shardFor(state *wire.ShardState) *Shard {
-	s := &Shard{Route: state.Route(), Reads: new(atomic.Uint64), following: &following{staleFences: true}}
+	s := &Shard{Route: state.Route(), Traffic: new(Traffic), following: &following{staleFences: true}}
 	old := c.ShardOf(state.Lo)
 	switch {
 	case old == nil:
 		c.env.Log().Info("caching a hot shard", "shard", s.Shard, "caches", len(s.Caches))
 	case old.Shard == s.Shard && bytes.Equal(old.Hi, s.Hi):
-		s.Reads, s.following = old.Reads, old.following
+		s.Traffic, s.following = old.Traffic, old.following
 		if !slices.Equal(old.Caches, s.Caches) {
 			s.staleFences, s.missedStrips, s.filled = true, 0, false
 		}

@@ -24,12 +24,18 @@ const (
 	stripEpochs = 64
 )
 
-// A Shard is one that lists this node as a cache. Readers may use only what it exports, and change only the count.
+// A Shard is one that lists this node as a cache. Readers may use only what it exports, and change only its Traffic.
 type Shard struct {
 	wire.Route
-	Reads *atomic.Uint64 // since the read path last took them
+	*Traffic
 
 	*following
+}
+
+// Traffic is what the read path notes of a cached shard, until it takes that.
+type Traffic struct {
+	Reads    atomic.Uint64
+	Refusing atomic.Bool
 }
 
 // following is what the loop knows of a cached shard. It outlasts a change of its route.

@@ -154,8 +154,8 @@ func (c *Cache) baseFor(s *state, keys wire.KeyRange) (base *state, pages pageLi
 		}
 		return d
 	}
-	for _, t := range c.states {
-		if t != s && (base == nil || distance(t) <= distance(base)) && t.list().find(keys.Lo) != nil {
+	for _, t := range slices.Backward(c.states) { // Mostly s is new, and only the first is searched.
+		if t != s && (base == nil || distance(t) < distance(base)) && t.list().find(keys.Lo) != nil {
 			base = t
 		}
 	}

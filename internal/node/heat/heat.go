@@ -31,6 +31,7 @@ type Reads interface {
 	TakeReadCounts(elapsed time.Duration) map[uint32]uint64
 	Hot(shard uint32) bool
 	KeepHot(keep bool)
+	TakeRefusing(shard uint32) bool
 	// These return a job, or nil.
 	Warm(shard uint32) func()
 	Fill(idle func() bool) func()
@@ -144,13 +145,17 @@ func (h *Gauge) measure(taken uint64) {
 		h.epoch = map[uint32]uint64{}
 	}
 	work := float64(taken-h.taken) + float64(max(h.followed, h.followedBefore))*elapsed.Seconds()/h.session.Interval().Seconds()
-	rates, hotReads := map[uint32]float64{}, 0.0
+	rates, hotReads, cachedReads := map[uint32]float64{}, 0.0, 0.0
 	for shard, count := range counts {
 		h.epoch[shard], work = h.epoch[shard]+count, work+float64(count)
 		if h.reads.Hot(shard) {
 			hotReads += float64(count)
 		}
-		if s := h.shards.Get(shard); h.reads.Hot(shard) || s != nil && len(s.State().Caches) > 0 {
+		s := h.shards.Get(shard)
+		if s == nil {
+			cachedReads += float64(count)
+		}
+		if h.reads.Hot(shard) || s != nil && len(s.State().Caches) > 0 {
 			rates[shard] = float64(count) / elapsed.Seconds()
 		}
 	}
@@ -164,7 +169,7 @@ func (h *Gauge) measure(taken uint64) {
 	if h.busy != nil && len(rates) > 0 {
 		busy = min(1, h.busy())
 	}
-	r, before := h.session.Report(), len(h.overrun)
+	r, before := h.session.Report(), h.overrun
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {
 		rate, last := rates[number], h.rates[number]
@@ -174,13 +179,15 @@ func (h *Gauge) measure(taken uint64) {
 		if last == 0 && (h.looksLeft == surgeLooks || now >= h.heedAt) {
 			continue
 		}
-		report := wire.Heat{Shard: number, ReadsPerSecond: uint32(max(rate, (rate+last)/2)), BusyPercent: uint8(100 * busy)}
-		if report.Overrun = overrun && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
+		report := wire.Heat{Shard: number, ReadsPerSecond: uint32(max(rate, (rate+last)/2)), BusyPercent: uint8(100 * busy), Refusing: h.reads.TakeRefusing(number)}
+		// The reads that the node serves as a cache do not make one of its own shards the culprit.
+		culprit := h.shards.Get(number) == nil || cachedReads == 0 || 2*(hotReads-cachedReads) > work-cachedReads || slices.Contains(before, number)
+		if report.Overrun = overrun && culprit && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, number)
 		}
 		r.Heat = append(r.Heat, report)
 	}
-	if len(h.overrun) > before && now >= h.quietUntil {
+	if len(h.overrun) > len(before) && now >= h.quietUntil {
 		h.env.Log().Info("a shard's reads overrun the node", "shard", h.overrun[0], "reads_per_s", int(rates[h.overrun[0]]))
 		h.quietUntil = now + overrunLogGap
 	}

@@ -17,6 +17,7 @@ type hotReads struct {
 func (*hotReads) TakeReadCounts(time.Duration) map[uint32]uint64 { return map[uint32]uint64{0: 1000} }
 func (*hotReads) Hot(uint32) bool                                { return true }
 func (*hotReads) KeepHot(bool)                                   {}
+func (*hotReads) TakeRefusing(uint32) bool                       { return false }
 func (*hotReads) Warm(uint32) func()                             { return nil }
 
 func TestAShardOverrunsANodeOnlyIfItsReadsAreMostOfTheWork(t *testing.T) {

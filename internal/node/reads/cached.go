@@ -168,7 +168,8 @@ func (s *Service) endCachedRead(waits patience, cut *cache.Cut, key []byte, err 
 	if err != nil && (isPutOff(err) || waits == noWait) {
 		return s.failedWithin(waits, source{}, key, err)
 	}
-	if cached := s.cfg.Cache.ShardOf(key); cached != nil {
+	cached := s.cfg.Cache.ShardOf(key)
+	if cached != nil {
 		cached.Reads.Add(1)
 	}
 	if err == nil {
@@ -182,11 +183,20 @@ func (s *Service) endCachedRead(waits patience, cut *cache.Cut, key []byte, err 
 	} else if errors.Is(err, line.ErrBusy) {
 		code = httpwire.Overloaded
 	}
-	var owner []wire.Peer
-	if cached := s.cfg.Cache.ShardOf(key); cached != nil && errors.Is(err, cache.ErrMissing) && cached.Owner(key) != 0 {
-		owner = append(owner, cached.Owner(key))
+	if cached != nil && (errors.Is(err, errLow) || errors.Is(err, cache.ErrMissing)) {
+		cached.Refusing.Store(true)
+		// Readers that the caches have no time for must not fall on the members, which supply them.
+		refusal, owner := httpwire.Errorf(code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err), cached.Owner(key)
+		if errors.Is(err, errLow) {
+			return refusal
+		} else if owner != 0 && owner != s.cfg.Self && cut.Epoch+recentEpochs > v.epoch {
+			if node, ok := s.Address(owner); ok {
+				refusal.Nodes = append(refusal.Nodes, node)
+				return refusal
+			}
+		}
 	}
-	return s.elsewhere(key, owner, code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err)
+	return s.elsewhere(key, nil, code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err)
 }
 
 var errLongRange = errors.New("a cache serves only short ranges")

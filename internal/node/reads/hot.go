@@ -82,5 +82,11 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 	return counts
 }
 
+// TakeRefusing reports whether the node has refused a read of a cached shard for lack of pages or time since the last call.
+func (s *Service) TakeRefusing(shard uint32) bool {
+	cached := s.cachedShard(shard)
+	return cached != nil && cached.Refusing.Swap(false)
+}
+
 // KeepHot says whether the readers of hot shards are being held back. It has the caller of TakeReadCounts.
 func (s *Service) KeepHot(keep bool) { s.heat.kept = keep }

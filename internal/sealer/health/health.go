@@ -286,6 +286,7 @@ type Heat struct {
 	// Overrun holders have OverrunCores, and manage OverrunReads a second.
 	Overrun                    int
 	OverrunCores, OverrunReads float64
+	Refusing                   bool // some cache is
 }
 
 // Heat returns the shards that are much read at this moment.
@@ -301,6 +302,7 @@ func (t *Tracker) Heat() map[uint32]Heat {
 		for _, h := range n.heat {
 			sum, reads := all[h.Shard], float64(max(1, h.ReadsPerSecond))
 			sum.BusyCores += float64(max(1, n.cores)) * float64(min(h.BusyPercent, 100)) / 100
+			sum.Refusing = sum.Refusing || h.Refusing
 			if sum.Reads += reads; h.Overrun {
 				sum.Overrun++
 				sum.OverrunCores += float64(max(1, n.cores))

@@ -22,6 +22,12 @@ const (
 	// Holders that are overrun cannot tell how many reads their clients hold back,
 	// so the shard gets overrunGrowth times the room that those have.
 	overrunGrowth = 48
+	// That takes floodReads a second for each core. Fewer overrun a node only when it has other troubles, as after a power cut.
+	floodReads = 400
+	// A node's spare share of its machine counts as at least leastSpare.
+	leastSpare = 0.4
+	// The members of hot shards become caches only for a shard that has under fewCaches.
+	fewCaches = 16
 	// maxGrowth bounds the growth for reads that were counted.
 	maxGrowth = 10
 	// New caches have a backlog to clear. They are not taken to be overrun until they have served for warmEpochs.
@@ -64,6 +70,7 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 		return nil
 	}
 	heat := heard.Heat()
+	r.markFeeders(heat)
 	for _, s := range r.shards {
 		now := state.Shard(s.Shard.Shard)
 		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached {
@@ -91,11 +98,16 @@ type shortfall struct {
 
 // overrunBy goes only by the work that readers have really caused, since anyone may be one.
 func (r *round) overrunBy(s *shard, capacity float64) shortfall {
-	return shortfall{s, (overrunGrowth - 1) * min(capacity, s.heat.OverrunCores*float64(r.policy.MirrorReads))}
+	growth := float64(overrunGrowth - 1)
+	if s.heat.OverrunReads < s.heat.OverrunCores*min(floodReads, float64(r.policy.MirrorReads)) {
+		growth = 1
+	}
+	return shortfall{s, growth * min(capacity, s.heat.OverrunCores*float64(r.policy.MirrorReads))}
 }
 
 func (r *round) planCaches() {
 	var short []shortfall
+	r.markFeeders(r.health.Heat())
 	for _, s := range r.shards {
 		if len(s.Caches) == 0 {
 			if s.awaitsCaches(r.state) {
@@ -164,6 +176,17 @@ func (r *round) overrun(s *shard) bool {
 // servers returns the nodes among which the shard's reads may be divided.
 func (s *shard) servers() []wire.Peer { return slices.Concat(s.Members, s.Caches) }
 
+// markFeeders notes the hosts that have caches to supply, or soon will. All of a hot shard's readers wait for those.
+func (r *round) markFeeders(heat map[uint32]health.Heat) {
+	for _, s := range r.shards {
+		if len(s.Caches) > 0 || heat[s.Shard.Shard].Overrun > 0 {
+			for _, p := range s.Members {
+				r.host(p).feeding = true
+			}
+		}
+	}
+}
+
 // markSurges notes the hosts whose pace is not to be judged.
 func (r *round) markSurges() {
 	for _, s := range r.shards {
@@ -186,7 +209,8 @@ func (r *round) trimCaches(s *shard) (capacity float64) {
 	s.needs[r.beat%steadyEpochs] = need
 	// After a full stop the reads that are counted say little.
 	restarted := len(s.Caches) > 0 && r.justRestarted(s)
-	surplus := len(s.Caches) > 0 && !restarted && need <= max(capacity, keptShare*all)
+	// So they do while caches refuse them, since clients then hold the rest back.
+	surplus := len(s.Caches) > 0 && !restarted && !s.heat.Refusing && need <= max(capacity, keptShare*all)
 	due := surplus && s.calmEpochs >= calmEpochs && need >= steadyShare*slices.Max(s.needs[:])
 	// Those that stay are spread evenly over the list, so that each keeps the keys that it has.
 	members, passed := capacity, 0.0
@@ -246,11 +270,13 @@ func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
 			if loaded := h.taken-busy[m]/r.capacity(h) > easyBusy; loaded && !pass.loaded {
 				continue
 			}
-			if taken[m] || busy[m] > pass.busiest*r.capacity(h) || pass.busiest == 0 && h.caching || slices.Contains(s.Leaving, h.ID) {
+			if taken[m] || busy[m] > pass.busiest*r.capacity(h) || pass.busiest == 0 && h.caching || slices.Contains(s.Leaving, h.ID) ||
+				h.feeding && (count >= fewCaches || pass.busiest < 1) {
 				continue
 			}
 			chosen, s.surgeLeft = append(chosen, h.ID), surgePlans
-			taken[m], count, reads, s.servedEpochs = true, count+1, reads-max(r.capacity(h)-busy[m], r.capacity(h)/headroom), 0
+			spare := max(r.capacity(h)-busy[m], r.capacity(h)/headroom) * max(leastSpare, 1-h.taken)
+			taken[m], count, reads, s.servedEpochs = true, count+1, reads-spare, 0
 			h.hotReads += r.capacity(h) / surge
 		}
 	}

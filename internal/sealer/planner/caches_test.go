@@ -73,8 +73,48 @@ func TestShardsThatTurnHotTogetherGetDifferentCaches(t *testing.T) {
 	w := askedWorld(t, 2, 25_000, 700, 2500)
 	w.run(1)
 	both := slices.Sorted(slices.Values(slices.Concat(w.Shard(0).Caches, w.Shard(1).Caches)))
-	if copies, machines := len(both), len(slices.Compact(both)); copies != 2*(overrunGrowth-1) || machines != copies {
-		t.Errorf("got %d caches on %d machines, want %d on as many", copies, machines, 2*(overrunGrowth-1))
+	if copies, machines := len(both), len(slices.Compact(both)); copies < 3*overrunGrowth || machines != copies {
+		t.Errorf("got %d caches on %d machines that are nearly half busy, want at least %d on as many", copies, machines, 3*overrunGrowth)
+	}
+}
+
+func TestTheMembersOfAHotShardCacheNoOther(t *testing.T) {
+	t.Parallel()
+	const hot = 4
+	w := askedWorld(t, hot, 25_000, 700, 2500)
+	w.run(2)
+	for i := range uint32(hot * hot) {
+		if s, other := w.Shard(i/hot), w.Shard(i%hot); len(s.Caches) == 0 || slices.ContainsFunc(other.Members, func(p wire.Peer) bool { return slices.Contains(s.Caches, p) }) {
+			t.Errorf("shard %d has the caches %v, and shard %d the members %v", s.Shard, s.Caches, other.Shard, other.Members)
+		}
+	}
+}
+
+func TestAFewReadsThatOverrunATroubledNodeBringFewCaches(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 1, 300, 200, 2500)
+	if w.run(3); len(w.Shard(0).Caches) > surge {
+		t.Errorf("got %d caches, want at most %d", len(w.Shard(0).Caches), surge)
+	}
+}
+
+func TestCachesStayWhileTheyRefuseTheirFewReads(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 1, 50_000, 700, 2500)
+	w.run(6)
+	caches, refusing := w.Shard(0).Caches, true
+	w.heat = func(p wire.Peer) []wire.Heat {
+		if !slices.Contains(w.Shard(0).Caches, p) {
+			return nil
+		}
+		return []wire.Heat{{ReadsPerSecond: 5, Refusing: refusing}}
+	}
+	if w.run(4 * calmEpochs); len(w.Shard(0).Caches) != len(caches) {
+		t.Errorf("%d of %d caches are left", len(w.Shard(0).Caches), len(caches))
+	}
+	refusing = false
+	if w.run(10 * calmEpochs); len(w.Shard(0).Caches) > 0 {
+		t.Errorf("they answer all their few reads, and %d are left", len(w.Shard(0).Caches))
 	}
 }
 

@@ -134,6 +134,7 @@ type host struct {
 	ledLoad       float64 // the load of the latter, as of the start of the round
 	replicas      int
 	caching       bool
+	feeding       bool               // it is a member of a hot shard
 	surging       bool               // see surgePlans
 	coming        float64            // the weight that those shards will gain within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
