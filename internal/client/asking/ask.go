@@ -112,6 +112,7 @@ type asking[T any] struct {
 	failures   map[*remote.Node]error          // the most telling of each, if it was asked in several rounds
 	named      map[*remote.Node][]*remote.Node // to which each has referred
 	seeds      []*remote.Node                  // nil until their turn begins
+	recovering bool                            // some node has said that it is
 	lastResort bool                            // it began when all the rounds had failed
 }
 
@@ -224,6 +225,9 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 // giveUp never returns nil. No failure is on record when the time ran out
 // before any node had failed for a reason of its own.
 func (s *asking[T]) giveUp(ctx context.Context) error {
+	if s.recovering && s.seeds != nil {
+		s.asker.searchAt.CompareAndSwap(0, int64(remote.Now()+searchGap))
+	}
 	err := s.failure()
 	if remote.CodeOf(err) == httpwire.NotHeld && ctx.Err() != nil && len(s.waiting)+len(s.cutOff) > 0 {
 		return fmt.Errorf("the nodes that may hold it did not answer in %v: %w; besides, %w", s.asker.Timeout, context.Cause(ctx), err)
@@ -459,6 +463,7 @@ func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 		r.From.NoteReplica(true)
 		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.From) {
 			s.asker.Shards.Doubt() // The map did not lead to it.
+			s.asker.searchAt.Store(0)
 		}
 	}
 	for _, loser := range s.waiting {
@@ -523,6 +528,7 @@ func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
 	case code == httpwire.Recovering, code == httpwire.NotHeld: // The second from a node that has said the first.
 		if n.NoteCopying(); code == httpwire.Recovering && !n.IsFront() {
 			n.NoteReplica(false)
+			s.recovering = true
 		}
 		s.transient = true
 	case code == httpwire.Overloaded:

@@ -4,6 +4,7 @@ package asking
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
@@ -37,7 +38,8 @@ type Asker struct {
 	// Retries is the client's one budget, for its writes too.
 	Retries retry.Budget
 
-	lines [2]line // by size
+	lines    [2]line      // by size
+	searchAt atomic.Int64 // see maySearch
 }
 
 // New returns an asker that has seen no latency yet.

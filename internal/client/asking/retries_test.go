@@ -144,3 +144,39 @@ func TestANodeThatWasPassedOverIsAskedWithoutThoseThatHaveRefused(t *testing.T) 
 		}
 	})
 }
+
+// The other shards' reads earn all the retries that these could want.
+func TestReadsOfRecoveringShardsSpareTheSeedsAndStillFindOutAFalseMap(t *testing.T) {
+	const reads, seconds = 200, 10
+	for _, falseMap := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Hour - remote.Now())
+			holder, seed := new(remote.Node), new(remote.Node)
+			k := New(Config{Lifetime: t.Context(), Timeout: 10 * time.Second, Seeds: []*remote.Node{seed}, Shards: noMap{}})
+			var atSeed, answered atomic.Int64
+			var all sync.WaitGroup
+			for range reads {
+				k.Retries.Offer(100, remote.Now())
+				all.Go(func() {
+					_ = Ask[int]{
+						Pace: k.KeyPace, Subject: new(Subject), OfShard: true, Nodes: func(int) []*remote.Node { return []*remote.Node{holder} },
+						Fetch: func(_ context.Context, n *remote.Node) (*int, error) {
+							if time.Sleep(time.Millisecond); n == holder {
+								return nil, &remote.Refusal{Code: string(httpwire.Recovering)}
+							} else if atSeed.Add(1); !falseMap {
+								return nil, &remote.Refusal{Code: string(httpwire.NotHeld)}
+							}
+							answered.Add(1)
+							return new(int), nil
+						},
+						Accept: func(context.Context, *remote.Node, *int) error { return nil },
+					}.Run(t.Context(), k)
+				})
+				time.Sleep(seconds * time.Second / reads)
+			}
+			if all.Wait(); falseMap && answered.Load() != reads || !falseMap && atSeed.Load() > 2*seconds {
+				t.Errorf("with a false map %v, the seed got %d of %d reads, and answered %d", falseMap, atSeed.Load(), reads, answered.Load())
+			}
+		})
+	}
+}

@@ -18,6 +18,8 @@ const (
 	seedsShare = 3
 	// A read that every node of the map has refused waits this long for a silent seed.
 	lastResortPatience = 3 * time.Second
+	// Once a read that a node refused as recovering has gone to the seeds in vain, one such read in each searchGap does, until one is answered.
+	searchGap = time.Second
 )
 
 // SomeSeeds returns up to maxSeeds in random order.
@@ -29,12 +31,19 @@ func (k *Asker) SomeSeeds() []*remote.Node {
 
 // turnToSeeds begins the seeds' turn, and reports false if they have had it or get none.
 func (s *asking[T]) turnToSeeds() bool {
-	if s.seeds != nil || s.Only != nil || len(s.asker.Seeds) == 0 || s.asker.BehindFront() {
+	if s.seeds != nil || s.Only != nil || len(s.asker.Seeds) == 0 || s.asker.BehindFront() || s.recovering && !s.asker.maySearch() {
 		return false
 	}
 	s.seeds = s.asker.SomeSeeds()
 	remote.PutLast(s.seeds, (*remote.Node).Shunned)
 	return true
+}
+
+// maySearch lets one of those reads go. That is enough to find out a false map. After a power cut all
+// of them would otherwise come to the same few nodes, which then had no time to start (journal/power-cut.md).
+func (k *Asker) maySearch() bool {
+	at, now := k.searchAt.Load(), remote.Now()
+	return at == 0 || int64(now) >= at && k.searchAt.CompareAndSwap(at, int64(now+searchGap))
 }
 
 // reach returns a seed and the nodes that it has led to so far, whoever had them asked.
