@@ -123,6 +123,14 @@ These questions were written before the machines started.
 2. On those, where does a late read wait, and how long does a power cut last?
 3. What breaks with 10,000 real processes, which one machine cannot hold?
 
+## The full size again
+
+These questions were written before the machines started.
+
+1. A quarter of the size keeps its limits at times. Does the whole, whose sealers have four times the shards and nodes?
+2. Does a hot shard keep them there, where each node's share of it is a quarter as large?
+3. What do the loss of a twentieth of the machines with the leading sealer, and a power cut everywhere, cost now?
+
 ## What stands in the way
 
 - **Reads' tail,** at every size. Half-idle machines have something waiting for their core half of the time, and a fifth of each core goes to tunnels and the kernel.
