@@ -35,6 +35,9 @@ type Process struct {
 	Trouble string `json:"trouble,omitzero"`
 	// Obstacle is no_node or no_room while a draining node has a replica that no other can take.
 	Obstacle string `json:"obstacle,omitzero"`
+	// ClosedPorts has read, write or peer for each port at which the leading sealer cannot dial it. Unless
+	// Trouble is unreachable, that is taken for a firewall before the sealers.
+	ClosedPorts []string `json:"closed_ports,omitzero"`
 }
 
 // Status is the cluster's health as the leading sealer sees it. It is not proven.

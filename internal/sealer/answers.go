@@ -39,8 +39,24 @@ func (s *Sealer) publish() {
 // may show none (R14). It may be called from anywhere.
 func (s *Sealer) State() *ledger.State { return s.public.Load().State }
 
-// Probed is told whether a node's ports for clients answered. It may be called from anywhere.
-func (s *Sealer) Probed(node wire.Peer, reached bool) { s.health.Probed(node, reached) }
+// ExpectProbes says that Probed will be told of every node. One without shards then gets none before it has answered.
+func (s *Sealer) ExpectProbes() { s.health.ExpectProbes() }
+
+// Probed is told what a try of a node's ports has found, and tells the node. It may be called from anywhere.
+func (s *Sealer) Probed(r *wire.Reach) {
+	s.health.Probed(r)
+	s.env.Post(func() {
+		for _, home := range append([]wire.Peer{s.Self}, s.others...) {
+			s.sendToNode(home, r)
+		}
+	})
+}
+
+// Answers reports whether a node is up, if this sealer leads. It may be called from anywhere.
+func (s *Sealer) Answers(node wire.Peer) bool {
+	state := s.State()
+	return state != nil && s.health.Answers(state, node)
+}
 
 // Leading reports whether this sealer leads. It may be called from anywhere.
 func (s *Sealer) Leading() bool { return s.public.Load().Leader == s.Self }

@@ -14,7 +14,7 @@ import (
 
 func (w *world) unreachable(node wire.Peer) {
 	for range 2 {
-		w.leader().Probed(node, false)
+		w.leader().Probed(&wire.Reach{Node: node, Closed: wire.ReadPort, Counts: true})
 	}
 }
 

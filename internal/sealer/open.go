@@ -135,7 +135,7 @@ func (s *Sealer) wireMembership(key *verify.RegistryKey) (err error) {
 	})
 	s.presence = presence.New(s.Self, s.clock)
 	s.keepers = keepers.New(keepers.Config{
-		EpochInterval: s.interval(), Steady: s.health.Steady,
+		EpochInterval: s.interval(), Steady: s.health.SteadyAndDialable,
 		Silence: func(p wire.Peer) time.Duration { return s.log.Silence(p) },
 	})
 	s.env.Learn(s.Seats.Seats())

@@ -113,7 +113,10 @@ func (a *app) printMembers(cmd *cobra.Command) error {
 		} else if known && !m.ID.IsSealer() {
 			object["records"], object["primaries"], object["writes"], object["trouble"] = p.Records, p.Primaries, p.Writes, p.Trouble
 			object["busy_percent"], object["stalled_percent"], object["disk_wait_ms"] = p.BusyPercent, p.StalledPercent, p.DiskWaitMs
-			notes = append(notes, describeLoad(p))
+			if notes = append(notes, describeLoad(p)); len(p.ClosedPorts) > 0 {
+				object["closed_ports"] = p.ClosedPorts
+				notes = append(notes, "no answer at "+describePorts(m.PeerInfo, p.ClosedPorts))
+			}
 		}
 		if m.Draining {
 			notes = append(notes, "draining")

@@ -15,6 +15,8 @@ import (
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 func init() { register(groupOperate, readyCommand) }
@@ -143,19 +145,46 @@ func probeProcess(ctx context.Context, dir string) (epoch uint64, _ error) {
 		return 0, err
 	}
 	daemon.RecallNames(p)
-	if _, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathReady); err != nil {
+	url := nearestURL(ctx, p)
+	if _, err := daemon.Probe(ctx, url+httpwire.PathReady); err != nil {
 		return 0, err
 	}
-	stats, err := probeStats(ctx, p.Self.URL)
+	stats, err := probeStats(ctx, url)
 	switch {
 	case err != nil:
 		return 0, err
 	case stats.Name != p.Self.ID.String():
-		return 0, fmt.Errorf("%s is answered by %q", p.Self.URL, stats.Name)
+		return 0, fmt.Errorf("%s is answered by %q", url, stats.Name)
+	case len(stats.ClosedPorts) > 0:
+		return 0, fmt.Errorf("the leading sealer cannot dial it, so it gets no shard: open or forward its ports %s", describePorts(p.Self, stats.ClosedPorts))
+	case stats.PortsUntried && len(stats.Replicas) == 0:
+		return 0, errors.New("the leading sealer has yet to try its ports")
 	case stats.DiskStuck:
 		return 0, errors.New("its disk is full or hangs, or shards have outgrown its memory, so it does not take part in all writes")
 	}
 	return stats.Epoch, nil
+}
+
+// nearestURL returns where to ask a process. Many routers forward a port only for those outside, so a node is asked on
+// loopback if it answers there. Whether others can dial it is for the sealers to say.
+func nearestURL(ctx context.Context, p *registry.Process) string {
+	local, _ := registry.Moved(p.Self, "127.0.0.1") // That host is valid.
+	if p.Role() == pki.Node && !daemon.IsLoopback(placement.LocationOf(p.Self).Host) {
+		if stats, err := probeStats(ctx, local.URL); err == nil && stats.Name == p.Self.ID.String() {
+			return local.URL
+		}
+	}
+	return p.Self.URL
+}
+
+// describePorts gives the addresses of some of a node's ports.
+func describePorts(p wire.PeerInfo, names []string) string {
+	addresses := map[string]string{"read": strings.TrimPrefix(p.URL, "http://"), "write": strings.TrimPrefix(p.WriteURL, "https://"), "peer": p.Addr}
+	var list []string
+	for _, name := range names {
+		list = append(list, fmt.Sprintf("%s (%s)", addresses[name], inline([]byte(name))))
+	}
+	return strings.Join(list, ", ")
 }
 
 func probeStats(ctx context.Context, url string) (stats httpwire.Stats, _ error) {

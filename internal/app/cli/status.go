@@ -69,7 +69,7 @@ func statusCommand(a *app) *cobra.Command {
 			return a.print(object, "epoch    %d%s\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s%s",
 				status.Epoch, root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
 				describeProcesses(status.Nodes), describeRecords(status), describeShards(status),
-				describeRisks(status.AtRisk)+a.describeDown(status.Down)+describePins(status.Pins)+describeArchives(status.Archives)+a.describeTrust(status))
+				describeClosedPorts(status.Nodes)+describeRisks(status.AtRisk)+a.describeDown(status.Down)+describePins(status.Pins)+describeArchives(status.Archives)+a.describeTrust(status))
 		},
 	}
 }
@@ -105,6 +105,25 @@ func describeProcesses(all []client.Process) string {
 		text += " (" + inline([]byte(trouble+": "+strings.Join(list, ", "))) + ")"
 	}
 	return text
+}
+
+// describeClosedPorts gives a line for each set of ports that some nodes keep closed.
+func describeClosedPorts(nodes []client.Process) string {
+	counts := map[string]int{}
+	for _, p := range nodes {
+		cause := "which a firewall may keep from the sealers alone, so nothing is held against them"
+		if p.Trouble == "unreachable" {
+			cause = "so they get no shard: open or forward those ports"
+		}
+		if len(p.ClosedPorts) > 0 {
+			counts[fmt.Sprintf("(%s), %s", strings.Join(p.ClosedPorts, ", "), cause)]++
+		}
+	}
+	var text strings.Builder
+	for _, line := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&text, "\nports    the leader cannot dial some ports of %s %s", count(counts[line], "node"), inline([]byte(line)))
+	}
+	return text.String()
 }
 
 func describeRecords(s *client.Status) string {

@@ -49,7 +49,8 @@ type env struct {
 	keyPacer, mapPacer *pacer
 	// hosted is nil while the process fetches the manifest and opens its disk.
 	hosted atomic.Pointer[machine.Machine]
-	keeper atomic.Pointer[keeperEnv] // only a node's
+	keeper atomic.Pointer[keeperEnv]  // only a node's
+	reach  atomic.Pointer[wire.Reach] // only a node's, once the leading sealer has tried its ports
 }
 
 func newEnv(ctx context.Context, r Resources, interval time.Duration, config transport.Config) *env {
@@ -100,6 +101,10 @@ func (e *env) Fail(err error) {
 func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	m := e.hosted.Load()
 	if from.IsArchive() || e.tookForKeeper(from, message, sizeBytes) || m == nil { // Archives only ask.
+		return
+	}
+	if reach, ok := message.(*wire.Reach); ok && from.IsSealer() && reach.Node == e.self {
+		e.hearReach(reach)
 		return
 	}
 	if notice, ok := message.(*wire.Notice); ok && from.IsSealer() {

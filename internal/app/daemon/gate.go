@@ -108,7 +108,7 @@ func (g *gate) move(p wire.PeerInfo) bool {
 		return false
 	}
 	// After a restart it would listen only there, and no sealer of another machine could correct it.
-	local := func(p wire.PeerInfo) bool { return isLoopback(placement.LocationOf(p).Host) }
+	local := func(p wire.PeerInfo) bool { return IsLoopback(placement.LocationOf(p).Host) }
 	if local(p) && !local(self) && !slices.ContainsFunc(g.folder.Settings.Sealers, local) {
 		return false
 	}

@@ -112,9 +112,9 @@ func (e *env) askSealer(seat wire.PeerInfo, host string) []string {
 	if err != nil {
 		return nil
 	}
-	if isLoopback(hostOf(seat)) || slices.ContainsFunc(dial.LastAnswer(hostOf(seat)), isLoopback) {
+	if IsLoopback(hostOf(seat)) || slices.ContainsFunc(dial.LastAnswer(hostOf(seat)), IsLoopback) {
 		return reply.Addresses
 	}
 	// Some systems give a machine's own name a loopback address, which is of no use to another.
-	return slices.DeleteFunc(reply.Addresses, isLoopback)
+	return slices.DeleteFunc(reply.Addresses, IsLoopback)
 }

@@ -56,7 +56,7 @@ func (p *process) listenAt(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.Bind != "" || !isLoopback(host) {
+	if p.Bind != "" || !IsLoopback(host) {
 		host = p.Bind
 	}
 	l, err := net.Listen("tcp", net.JoinHostPort(host, port))
@@ -167,4 +167,5 @@ func (p *process) metrics() []api.Metric {
 	}
 }
 
-func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+// IsLoopback reports whether a host is this machine by its very name.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

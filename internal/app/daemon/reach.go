@@ -1,8 +1,12 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
-	"net"
+	"crypto/tls"
+	"errors"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -10,83 +14,180 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file has the leading sealer try the ports that clients use. A node dials its
-// peers itself, so it looks well to them even when nobody can reach it.
+// This file has the leading sealer try the nodes' ports. A node dials its peers itself, so it
+// looks well to them even when nobody can reach it (journal/volunteers.md).
 
 const (
-	// A pass over the nodes begins every reachEpochs, unless the last is still under
-	// way. It tries a node every reachGap. A boot that has answered is tried again only after
-	// wellPasses, since the handshake costs a small node as much as ten reads.
-	reachEpochs  = 3
-	wellPasses   = 10
+	// A node that has failed is tried again after reachEpochs, by when it counts as down if it has died. One that
+	// has answered is tried after wellEpochs, since the handshakes cost a small node as much as twenty reads.
+	reachEpochs, wellEpochs = 3, 30
+	// The leader tries a node every reachGap. Of those that only repeat what is known, it tries one in routineGaps.
 	reachGap     = 10 * time.Millisecond
+	routineGaps  = 5
 	reachTimeout = 3 * time.Second
+	// A port that answers in openDomains is open to the sealers, and not just on the leader's own machine.
+	openDomains = 2
 )
 
 // A trial is what the last try of a node found.
 type trial struct {
-	boot          wire.Boot
-	url           string
-	pass          int
-	reads, writes bool // the ports that answered
+	*ledger.Node
+	dueAt time.Time
+	// closed has the ports that did not answer. slow has those of them that took the connection, and may only be busy.
+	closed, slow wire.Ports
+	failures     int // in a row
 }
 
 func (p *process) watchReach(ctx context.Context, s *sealer.Sealer) {
 	trials := map[wire.Peer]*trial{}
-	for pass := 0; wait.For(ctx, reachEpochs*p.Settings.EpochInterval); pass++ {
+	for wait.For(ctx, p.Settings.EpochInterval) {
 		state := s.State()
 		if state == nil || !s.Leading() {
+			clear(trials)
 			continue
 		}
-		var all []*trial
-		tried := map[wire.Peer]*trial{}
+		tried := dueTrials(trials, state.Nodes, s.Answers, time.Now(), int(max(p.Settings.EpochInterval, time.Second)/reachGap))
 		var trying sync.WaitGroup
-		for _, n := range state.Nodes {
-			if n == nil || n.Standing == ledger.Gone {
+		for _, t := range tried {
+			trying.Go(func() { t.run(ctx, p.credential) })
+			wait.For(ctx, reachGap)
+		}
+		if trying.Wait(); len(tried) == 0 {
+			continue
+		}
+		for _, t := range tried {
+			trials[t.ID], t.dueAt = t, time.Now().Add(wellEpochs*p.Settings.EpochInterval)
+			if t.closed != 0 {
+				t.dueAt = time.Now().Add(reachEpochs * p.Settings.EpochInterval)
+			}
+		}
+		counts := judge(trials)
+		for _, t := range tried {
+			s.Probed(&wire.Reach{Node: t.ID, Closed: t.closed, Counts: counts(t)})
+		}
+	}
+}
+
+// dueTrials returns at most so many trials to run now. First come the nodes that are new, have restarted or have moved, and
+// then those that have failed once. So no number of unreachable nodes keeps a newcomer waiting.
+func dueTrials(last map[wire.Peer]*trial, nodes []*ledger.Node, up func(wire.Peer) bool, now time.Time, most int) []*trial {
+	var doubted, fresh, routine []*trial
+	for _, n := range nodes {
+		if n == nil {
+			continue
+		} else if n.Standing == ledger.Gone {
+			delete(last, n.ID)
+			continue
+		}
+		t := last[n.ID]
+		isNew := t == nil || t.Boot != n.Boot || t.Addr != n.Addr
+		switch {
+		case isNew && len(fresh) == most, !isNew && now.Before(t.dueAt), !up(n.ID):
+		case isNew:
+			fresh = append(fresh, &trial{Node: n})
+		case t.failures == 1:
+			doubted = append(doubted, t)
+		default:
+			routine = append(routine, t)
+		}
+	}
+	slices.SortFunc(routine, func(a, b *trial) int { return cmp.Or(a.dueAt.Compare(b.dueAt), cmp.Compare(a.ID, b.ID)) })
+	due := slices.Concat(fresh[:min(len(fresh), max(most/2, most-len(doubted)))], doubted, routine[:min(len(routine), most/routineGaps)])
+	return due[:min(len(due), most)]
+}
+
+func (t *trial) run(ctx context.Context, credential *pki.Credential) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	var (
+		mu     sync.Mutex
+		trying sync.WaitGroup
+	)
+	t.closed, t.slow = 0, 0
+	// The key shows that the address has not passed to another machine.
+	for port, addr := range map[wire.Ports]string{
+		wire.ReadPort: strings.TrimPrefix(t.URL, "http://"), wire.WritePort: strings.TrimPrefix(t.WriteURL, "https://"), wire.PeerPort: t.Addr,
+	} {
+		trying.Go(func() {
+			connected, err := tryPort(ctx, port, addr, t.Key, credential)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				t.closed |= port
+			}
+			if connected && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)) {
+				t.slow |= port
+			}
+		})
+	}
+	if trying.Wait(); t.closed == 0 {
+		t.failures = 0
+	} else {
+		t.failures++
+	}
+}
+
+// tryPort returns nil if a port answers, with the given key unless it is the one for reads.
+func tryPort(ctx context.Context, port wire.Ports, addr string, key wire.Hash, credential *pki.Credential) (connected bool, _ error) {
+	socket, err := (&dial.Dialer{Timeout: reachTimeout}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return false, err
+	}
+	defer socket.Close()
+	switch port {
+	case wire.WritePort:
+		err = tls.Client(socket, pki.KnownServer(nil, key)).HandshakeContext(ctx)
+	case wire.PeerPort:
+		err = transport.Knock(ctx, socket, pki.KnownServer(credential, key))
+	}
+	return true, err
+}
+
+// judge returns whether a trial's closed ports count against its node. A firewall may keep the clients' ports of a site from the
+// sealers alone, and a leader may be unable to dial anyone. So a port counts only if it answers at most nodes, or in openDomains:
+// of the node's own site if it is for clients. One that was slow counts only in the first case, since all may be overloaded.
+func judge(trials map[wire.Peer]*trial) func(*trial) bool {
+	type place struct {
+		port wire.Ports
+		site string
+	}
+	placeOf := func(port wire.Ports, t *trial) place {
+		if port == wire.PeerPort {
+			return place{port: port}
+		}
+		return place{port, t.Site}
+	}
+	ports, answers, domains := []wire.Ports{wire.ReadPort, wire.WritePort, wire.PeerPort}, map[wire.Ports]int{}, map[place][]string{}
+	for _, t := range trials {
+		for _, port := range ports {
+			if t.closed&port != 0 {
 				continue
 			}
-			t := trials[n.ID]
-			if t == nil || !t.reads || !t.writes || t.boot != n.Boot || t.url != n.URL || pass >= t.pass+wellPasses {
-				t = &trial{boot: n.Boot, url: n.URL, pass: pass}
-				trials[n.ID], tried[n.ID] = t, t
-				trying.Go(func() { t.run(ctx, &n.PeerInfo) })
-				wait.For(ctx, reachGap)
+			at, domain := placeOf(port, t), cmp.Or(t.Domain, t.ID.String())
+			if answers[port]++; len(domains[at]) < openDomains && !slices.Contains(domains[at], domain) {
+				domains[at] = append(domains[at], domain)
 			}
-			all = append(all, t)
 		}
-		trying.Wait()
-		// A port on which most nodes fail does not count, since a firewall may keep it from sealers alone.
-		readsCount, writesCount := mostly(all, func(t *trial) bool { return t.reads }), mostly(all, func(t *trial) bool { return t.writes })
-		for id, t := range tried {
-			s.Probed(id, (t.reads || !readsCount) && (t.writes || !writesCount))
-		}
+	}
+	return func(t *trial) bool {
+		return slices.ContainsFunc(ports, func(port wire.Ports) bool {
+			return t.closed&port != 0 && (2*answers[port] > len(trials) || t.slow&port == 0 && len(domains[placeOf(port, t)]) == openDomains)
+		})
 	}
 }
 
-func (t *trial) run(ctx context.Context, n *wire.PeerInfo) {
-	dialer := &dial.Dialer{Timeout: reachTimeout}
-	connected := func(c net.Conn, err error) bool {
-		if err == nil {
-			c.Close()
-		}
-		return err == nil
+// hearReach takes the leader's word on this node's ports.
+func (e *env) hearReach(r *wire.Reach) {
+	switch was := e.reach.Swap(r); {
+	case r.Counts && (was == nil || *was != *r):
+		e.log.Error("the leading sealer cannot dial this node, so it gets no shard: open or forward these ports", "ports", r.Closed.String(), "url", e.gate.current().Self.URL)
+	case !r.Counts && was != nil && was.Counts:
+		e.log.Info("the leading sealer can dial this node again")
 	}
-	t.reads = connected(dialer.DialContext(ctx, "tcp", strings.TrimPrefix(n.URL, "http://")))
-	// The key shows that the address has not passed to another machine.
-	t.writes = connected(dialer.DialTLS(ctx, strings.TrimPrefix(n.WriteURL, "https://"), pki.KnownServer(nil, n.Key)))
-}
-
-func mostly(all []*trial, answered func(*trial) bool) bool {
-	n := 0
-	for _, t := range all {
-		if answered(t) {
-			n++
-		}
-	}
-	return 2*n > len(all)
 }

@@ -77,7 +77,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Outcomes: n.Outcomes(), RoundGap: p.Settings.SealGap(),
 		MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
-		Stuck: func() bool { return n.Status().Stuck },
+		Stuck: func() bool { return n.Status().Stuck }, Reach: p.env.reach.Load,
 		Metrics: func() []api.Metric {
 			serving := api.Metric{Name: "serving_seconds", Help: "Time since this start opened the node's disk.", Value: time.Since(opened).Seconds()}
 			return slices.Concat(p.metrics(), p.hostMetrics(disk), p.env.jobMetrics(), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()), []api.Metric{serving})
@@ -132,6 +132,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		return nil, nil, withLeastBudget(errors.New("the registry's shards do not fit the sealer's memory"), Resources.liveBytes, need)
 	}
 	desk.Sealer = s
+	s.ExpectProbes()
 	p.gate.revoked.Store(s.Revocations())
 	p.gate.desk.Store(desk)
 	go p.watchStanding(ctx, s.Ready)

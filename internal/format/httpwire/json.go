@@ -180,4 +180,7 @@ type Stats struct {
 	MemoryBytes uint64         `json:"memory_bytes"`         // held by the Go runtime
 	DiskStuck   bool           `json:"disk_stuck,omitempty"` // a node's is full or hangs
 	Replicas    []ReplicaStats `json:"replicas,omitempty"`
+	// ClosedPorts has those at which the leading sealer cannot dial a node, unless it has yet to try.
+	ClosedPorts  []string `json:"closed_ports,omitempty"`
+	PortsUntried bool     `json:"ports_untried,omitempty"`
 }

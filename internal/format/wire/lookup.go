@@ -224,8 +224,9 @@ type NodeStatus struct {
 	CostPercent uint32
 	// A node that is slow in either way is losing its primaries, and then its replicas.
 	SlowProcessor, SlowDisk bool
-	// Unreachable says that its ports for clients do not answer at its recorded
-	// address. It is losing its primaries, and keeps its replicas.
+	// Closed has the ports that do not answer at its recorded address. Unreachable says that this
+	// is held against it: it gets no shard, and is losing its primaries.
+	Closed      Ports
 	Unreachable bool
 	// Obstacle is RepairNoNode or RepairNoRoom if the node is to give up a replica that no other can take.
 	Obstacle Repair
@@ -267,6 +268,7 @@ func (n *NodeStatus) Walk(c *codec.C) {
 	c.Bool(&n.SlowProcessor)
 	c.Bool(&n.SlowDisk)
 	c.Bool(&n.Unreachable)
+	codec.Uint(c, &n.Closed)
 	codec.Uint(c, &n.Obstacle)
 }
 

@@ -84,6 +84,17 @@ func VisitFirst(ctx context.Context, doors []Door, request wire.Message) (which 
 	return first.which, reply, err
 }
 
+// Knock makes the least visit on a connection to a peer port, and returns nil if the process that config names answers.
+func Knock(ctx context.Context, raw net.Conn, config *tls.Config) error {
+	config.NextProtos = visitProtocols
+	socket := tls.Client(raw, config)
+	if err := socket.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	_, _ = converse(ctx, socket, sized(new(wire.Hello))) // It only keeps the host from warning of a silent visitor.
+	return nil
+}
+
 type opening struct {
 	which  int
 	socket net.Conn

@@ -159,7 +159,7 @@ func nodeLoads(status *wire.Status, m *wire.Map) map[wire.Peer]httpwire.NodeLoad
 	for _, n := range status.Nodes {
 		loads[n.Node] = httpwire.NodeLoad{
 			BusyPercent: int(n.BusyPercent), StalledPercent: int(n.StalledPercent), DiskWaitMs: n.LogWait.Milliseconds(), Trouble: n.Trouble(),
-			Obstacle: n.ObstacleName(),
+			Obstacle: n.ObstacleName(), ClosedPorts: n.Closed.Names(),
 		}
 	}
 	for _, r := range m.Routes {
@@ -226,5 +226,11 @@ func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 func (s *Server) stats(x *exchange) error {
 	stats := processStats(s.cfg.Self, s.cfg.Reads.Newest().Epoch)
 	stats.Replicas, stats.DiskStuck = s.cfg.Reads.Replicas(), s.cfg.Stuck != nil && s.cfg.Stuck()
+	if s.cfg.Reach != nil {
+		reach := s.cfg.Reach()
+		if stats.PortsUntried = reach == nil; reach != nil && reach.Counts {
+			stats.ClosedPorts = reach.Closed.Names()
+		}
+	}
 	return x.sendJSON(http.StatusOK, stats)
 }

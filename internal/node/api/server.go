@@ -60,6 +60,8 @@ type Config struct {
 	Metrics func() []Metric              // the node's own figures for /metrics
 	Revoked func(*x509.Certificate) bool // asked on every write request
 	Stuck   func() bool                  // its disk is full or hangs
+	// Reach returns what the leading sealer has said of the node's ports, or nil if nothing yet.
+	Reach func() *wire.Reach
 	// MustSign reports whether the certificate with this SHA-256 is refused unsigned writes.
 	MustSign func(certificate wire.Hash) bool
 }

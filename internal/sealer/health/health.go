@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -41,7 +42,7 @@ type node struct {
 	newest      uint64        // the epoch of its newest notice
 	slowUntil   time.Duration // its disk counts as slow
 
-	missedProbes int // in a row, while this boot was up
+	reach
 
 	heat   []wire.Heat
 	heatAt time.Duration
@@ -68,6 +69,8 @@ type node struct {
 type Tracker struct {
 	now     func() time.Duration
 	silence time.Duration
+
+	probing atomic.Bool // see ExpectProbes
 
 	mu        sync.Mutex
 	nodes     []node                    // by number
@@ -96,7 +99,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	n, now := *t.record(from.Node), t.now()
 	if n.nodeBoot != from || now-n.heard > t.silence {
 		// Neither a silence nor a restart makes room.
-		n = node{nodeBoot: from, steadySince: now, room: n.room, memory: n.memory}
+		n = node{nodeBoot: from, steadySince: now, room: n.room, memory: n.memory, reach: reach{answered: n.answered}}
 	}
 	if r.SlowDisk {
 		n.slowUntil = now + slowDiskMemory
@@ -131,21 +134,6 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		n.steadySince, n.failed = now, false
 	}
 	t.nodes[from.Node.Number()] = n
-}
-
-// Probed notes whether p's ports for clients answered. Hear forgets that for a node
-// that has restarted or was silent, so only a node that is up can be unreachable.
-func (t *Tracker) Probed(p wire.Peer, reached bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if p.Number() >= len(t.nodes) {
-		return
-	}
-	if n := &t.nodes[p.Number()]; reached {
-		n.missedProbes = 0
-	} else {
-		n.missedProbes++
-	}
 }
 
 // last returns what p has said, which is zero if nothing.
@@ -189,9 +177,6 @@ func (t *Tracker) Known(s *ledger.State, p wire.Peer) bool {
 	n, ok := t.up(s, p)
 	return ok && n.known
 }
-
-// Unreachable reports whether p's ports for clients have been found not to answer.
-func (t *Tracker) Unreachable(p wire.Peer) bool { return t.last(p).missedProbes >= unreachableProbes }
 
 // SlowDisk reports whether p has lately said that its disk is slow.
 func (t *Tracker) SlowDisk(p wire.Peer) bool { return t.now() < t.last(p).slowUntil }

@@ -28,8 +28,6 @@ const (
 	minComparedPercent = 5
 	// helpEpochs after a node's recovery it has its shards back, and its peers' reports show that.
 	helpEpochs = 5
-	// unreachableProbes in a row must fail, since the first may have begun before a restart.
-	unreachableProbes = 2
 )
 
 // paces are a node's last three reports, newest first.
@@ -55,8 +53,8 @@ func median[T uint8 | time.Duration | float64](values []T) (middle T) {
 	return middle
 }
 
-// Nodes returns the pace of each node that is up and a member of some shard, by
-// ascending number, and the median of their BusyPercents.
+// Nodes returns the pace of each node that is up, and is a member of some shard or has closed
+// ports, by ascending number. It also returns the median of the members' BusyPercents.
 func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy uint8) {
 	work := make([]float64, len(s.Nodes))
 	// A node that recovers has its peers lead its shards and send it copies. That
@@ -85,12 +83,15 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	var costs []float64
 	behind := 0
 	for i, record := range s.Nodes {
-		if record == nil || work[i] == 0 {
+		if record == nil {
 			continue
 		}
-		if n, up := t.up(s, record.ID); up && n.known {
+		if n, up := t.up(s, record.ID); up && n.known && (work[i] > 0 || n.closed != 0) {
 			pace := n.paces.usual()
-			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace, Unreachable: t.Unreachable(record.ID)})
+			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace, Closed: n.closed, Unreachable: n.missedProbes >= unreachableProbes})
+			if work[i] == 0 {
+				continue
+			}
 			if pace.Behind {
 				behind++
 			}
@@ -99,7 +100,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	}
 	medianBusy = median(busy)
 	medianWait, medianCost := median(waits), median(costs)
-	othersHaveRoom := behind*behindPart <= len(nodes) || behind*3 < len(nodes) && medianBusy <= minBusyPercent
+	othersHaveRoom := behind*behindPart <= len(busy) || behind*3 < len(busy) && medianBusy <= minBusyPercent
 	t.mu.Lock()
 	obstacles := t.obstacles
 	t.mu.Unlock()
@@ -109,7 +110,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 		n.Behind = n.Behind && othersHaveRoom && !helping[n.Node.Number()]
 		n.SlowProcessor = n.Behind || n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
-		if medianBusy >= minComparedPercent {
+		if medianBusy >= minComparedPercent && work[n.Node.Number()] > 0 {
 			n.CostPercent = uint32(100 * float64(n.BusyPercent) / work[n.Node.Number()] / medianCost)
 		}
 	}

@@ -113,6 +113,8 @@ type host struct {
 	up     bool // with a working disk
 	steady bool // it has been so for a while; one in a crash loop never is
 	usable bool // it may be given shards
+	// dialable says that others can reach it, and shutIn that they have long been unable to.
+	dialable, shutIn bool
 	// unbroken says that it has been up since about when this leader began to plan.
 	unbroken bool
 
@@ -146,7 +148,7 @@ type host struct {
 func (h *host) forecast() float64 { return h.weight + h.coming }
 
 // unwanted reports whether the host's replicas must go elsewhere.
-func (h *host) unwanted() bool { return h.dead || h.Standing != ledger.Active }
+func (h *host) unwanted() bool { return h.dead || h.shutIn || h.Standing != ledger.Active }
 
 // lost reports whether they are given up, so that a copy in any site is better than waiting.
 // A drain does not make a node lost sooner.
@@ -211,7 +213,8 @@ func (r *round) surveyHosts() (wanted int) {
 		h.memory = float64(r.health.MemoryRoom(n.ID))
 		h.steady = h.up && steady >= min(settleEpochs, time.Duration(r.earlier))*r.interval
 		h.unbroken = h.up && steady >= time.Duration(r.earlier-rehomeEpochs)*r.interval
-		if h.usable = h.steady && n.Standing == ledger.Active; h.usable {
+		h.dialable, h.shutIn = r.health.Dialable(n), h.up && r.health.UnreachableFor(n.ID) > r.policy.ReplaceAfter
+		if h.usable = h.steady && h.dialable && n.Standing == ledger.Active; h.usable {
 			r.lightest = append(r.lightest, h)
 		}
 	}
@@ -219,7 +222,7 @@ func (r *round) surveyHosts() (wanted int) {
 	r.judgeLapses()
 	sites := map[string]bool{}
 	for i := range r.hosts {
-		if h := &r.hosts[i]; h.Node != nil && !h.unwanted() {
+		if h := &r.hosts[i]; h.Node != nil && !h.unwanted() && (h.dialable || !h.up || len(h.Holds) > 0) {
 			if sites[h.Site] = true; h.up || len(h.Holds) > 0 {
 				wanted++
 			}
