@@ -66,6 +66,8 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 	flags.TextVar(&level, "log-level", slog.LevelInfo, logLevelUsage)
 	if role == pki.Sealer || role == pki.Archive {
 		word.add(flags)
+	} else {
+		addDiskFlag(flags, &options.Resources)
 	}
 	if role == pki.Sealer {
 		flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "add this `duration` to the time of day, for fault tests")
@@ -83,6 +85,7 @@ type serveFlags struct {
 
 func (f *serveFlags) add(flags *pflag.FlagSet) {
 	addResourceFlags(flags, &f.resources)
+	addDiskFlag(flags, &f.resources)
 	flags.StringVar(&f.bind, "bind", "", "the `address` to listen on (default: all, or loopback if the machine's own address is)")
 	flags.IntVar(&f.profilePort, "pprof-port", 0, profilePortsUsage)
 	flags.TextVar(&f.level, "log-level", slog.LevelInfo, logLevelUsage)

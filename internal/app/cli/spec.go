@@ -79,6 +79,16 @@ func (s *specFlags) readSample(a *app) error {
 }
 
 // addResourceFlags adds the flags that limit each process.
+func addDiskFlag(flags *pflag.FlagSet, r *daemon.Resources) {
+	flags.Func("disk", "the most disk that each node takes, a `size` such as 20GiB (default: all that is free)", func(text string) error {
+		size, err := humanize.ParseBytes(text)
+		if r.DiskBytes = int64(size); err == nil && r.DiskBytes < daemon.MinDiskBytes {
+			err = fmt.Errorf("a node needs at least %s", humanize.IBytes(daemon.MinDiskBytes))
+		}
+		return err
+	})
+}
+
 func addResourceFlags(flags *pflag.FlagSet, r *daemon.Resources) {
 	flags.Func("memory", "each process's memory budget, a `size` such as 2GiB (default: a share of half the machine's)", func(text string) error {
 		size, err := humanize.ParseBytes(text)

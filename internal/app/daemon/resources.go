@@ -30,6 +30,8 @@ const (
 type Resources struct {
 	MemoryBytes int64
 	Cores       int
+	// DiskBytes is the most that a node's data may take. By default it has all of its disk.
+	DiskBytes int64
 }
 
 // orShare fills r's zero fields with p's part of this machine, when it runs so

@@ -32,7 +32,7 @@ import (
 
 func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
 	data := p.Path(registry.DataDir)
-	disk := newTimedDisk(vfs.Default, data)
+	disk := newTimedDisk(withBudget(vfs.Default, data, p.DiskBytes), data)
 	storedisk.LogRefusals(p.Log)
 	keeper, err := p.startKeeper(ctx, disk)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/ownprogram"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
@@ -39,6 +40,9 @@ func CommandLines(binary string, folders []*registry.Process, each Resources, pr
 		lines[i] = []string{
 			binary, string(p.Role()), "--dir", p.Dir,
 			"--memory", strconv.FormatInt(r.MemoryBytes>>20, 10) + "MiB", "--cores", strconv.Itoa(r.Cores),
+		}
+		if r.DiskBytes != 0 && p.Role() == pki.Node {
+			lines[i] = append(lines[i], "--disk", strconv.FormatInt(r.DiskBytes, 10))
 		}
 		if profilePort != 0 {
 			lines[i] = append(lines[i], "--pprof-port", strconv.Itoa(profilePort+i))
