@@ -58,7 +58,7 @@ func newEnv(ctx context.Context, r Resources, interval time.Duration, config tra
 	cryptorand.Read(seed[:])
 	e := &env{loop: newLoop(r.MemoryBytes), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
 	config.Handler = e
-	e.jobs = &jobs{sched: sched.New(r.Cores, interval/slackPart), post: e.Post, spare: newSpareThreads(r.Cores, e.Now)}
+	e.jobs = &jobs{sched: sched.New(r.Cores, interval/slackPart), post: e.Post, spare: newSpareThreads(r.Cores, e.Now), meter: newQuietMeter(r.Cores, e.Now, priority.ProcessCPU)}
 	e.Transport = transport.New(ctx, config)
 	e.self = config.Credential.Identity().Peer()
 	e.key = keyshare.NewHolder(e.self, e.Call, e.log)

@@ -6,6 +6,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 	"github.com/shardroot/shardroot/internal/sys/workers"
 )
@@ -15,6 +16,7 @@ type jobs struct {
 	sched *sched.Scheduler
 	post  func(func())
 	spare *spareThreads
+	meter *quietMeter
 }
 
 // Cores implements machine.Env.
@@ -33,7 +35,7 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 			j.post(done)
 		}
 	}
-	if class == machine.Urgent || class == machine.Brief {
+	if class == machine.Urgent || class == machine.Brief || j.meter.quiet() {
 		workers.Go(job)
 		return
 	}
@@ -43,6 +45,10 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 
 // Do implements machine.Env.
 func (j *jobs) Do(class machine.Class, piece func()) {
+	if priority.CurrentThread() == nil && j.meter.quiet() {
+		piece()
+		return
+	}
 	if giveBack := j.spare.lend(nil); giveBack != nil {
 		defer giveBack()
 	}
