@@ -70,7 +70,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	if changed {
 		n.links.Welcome(newcomers)
 	}
-	if n.log.Noticed(m); !steady {
+	if n.log.Noticed(m, n.schedule.AtLeisure()); !steady {
 		n.readers.Publish(m)
 	}
 	n.reportHealth()

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -27,14 +28,22 @@ type epochs struct {
 	statement   []byte
 }
 
-// Noticed follows each notice, once the shards have retired what they can.
-func (l *Log) Noticed(m *wire.Notice) {
+// Noticed follows each notice, once the shards have retired what they can. With leisure, the epoch waits up to a beat
+// for the fsync of a batch, unless this node leads a shard that it has changed. That halves the fsyncs of a light backup.
+func (l *Log) Noticed(m *wire.Notice, leisure bool) {
 	e, now, interval := &l.epochs, l.env.Now(), l.session.Interval()
 	if e.last == nil || len(l.cuts) > 0 || !m.Repeats(e.last) {
 		e.neededAt = now
 	}
 	if e.last = m; !l.Dormant() || l.session.Keeps() || now-e.loggedAt >= dormantStride*interval-interval/2 {
-		l.AddEpoch()
+		restsUntil := l.next.restsUntil
+		if len(l.next.records) == 0 {
+			restsUntil = now + interval - interval/8
+		}
+		led := func(s wire.SealedShard) bool { return s.Primary == l.session.Self() && s.CutEpoch == m.Epoch }
+		if l.AddEpoch(); leisure && len(l.next.records) > 0 && !l.session.Keeps() && !l.Dormant() && !slices.ContainsFunc(m.Shards, led) {
+			l.next.restsUntil = restsUntil
+		}
 	}
 }
 
@@ -54,6 +63,9 @@ func (l *Log) NeedEpoch() {
 func (l *Log) LogNewest() {
 	if l.session.Informed() && l.epochs.logged < l.session.Epoch() {
 		l.AddEpoch()
+	} else if l.next.restsUntil != 0 {
+		l.next.restsUntil = l.env.Now()
+		l.shards.Soon()
 	}
 }
 

@@ -32,6 +32,8 @@ type appendJob struct {
 	// With a checkpoint, the records start a new segment and repeat every batch
 	// that is neither in the store nor queued for it.
 	checkpoint bool
+	// restsUntil, unless zero, is for how long the records may wait for others. They are only of epochs then.
+	restsUntil time.Duration
 }
 
 // A LogHost is the rest of the node, as its Log sees it.
@@ -108,8 +110,8 @@ func (l *Log) Open(fs vfs.FS, dir string) (err error) {
 func (l *Log) WAL() *wal.Log { return l.wal }
 
 func (l *Log) add(kind byte, body []byte) {
-	if len(l.next.records) == 0 {
-		l.next.since = l.env.Now()
+	if len(l.next.records) == 0 || l.next.restsUntil != 0 {
+		l.next.since, l.next.restsUntil = l.env.Now(), 0
 	}
 	l.next.records = append(l.next.records, wal.Record{Kind: kind, Body: body})
 	l.bytes += int64(len(body))
@@ -147,8 +149,11 @@ func (l *Log) Settled() bool { return !l.unsettled }
 // Start appends what has gathered, unless an append is under way.
 func (l *Log) Start() {
 	now := l.env.Now()
-	if l.running || len(l.next.records) == 0 || l.full && now-l.startedAt < retryWait {
+	if l.running || len(l.next.records) == 0 || l.full && now-l.startedAt < retryWait || now < l.next.restsUntil {
 		return
+	}
+	if l.next.restsUntil != 0 {
+		l.next.since = now
 	}
 	job := l.next
 	l.next, l.running, l.startedAt, l.waitingSince = appendJob{}, true, now, job.since
@@ -170,7 +175,8 @@ func (l *Log) Start() {
 		}
 		if l.full, l.outOfRoom = errors.Is(err, wal.ErrFull), durable.IsFull(err); l.full {
 			l.next = appendJob{
-				l.env.Now(), append(job.records, l.next.records...), append(job.batches, l.next.batches...), job.checkpoint || l.next.checkpoint,
+				since: l.env.Now(), records: append(job.records, l.next.records...), batches: append(job.batches, l.next.batches...),
+				checkpoint: job.checkpoint || l.next.checkpoint,
 			}
 			l.running = false
 			return

@@ -19,6 +19,9 @@ func (sc *Schedule) ReviewLeisure(settled bool) {
 	sc.leisure.Store(settled && sc.rounds.SpreadsOut() && sc.hasTime() && !slices.ContainsFunc(sc.shards.All(), pressed))
 }
 
+// AtLeisure reports whether the node is a light one of a crowd, and has no trouble.
+func (sc *Schedule) AtLeisure() bool { return sc.leisure.Load() }
+
 // Postpone returns for how long a notice that has just come may wait. Any goroutine may call it.
 func (sc *Schedule) Postpone(m *wire.Notice) time.Duration {
 	if !sc.leisure.Load() || len(m.Cached) > 0 {
