@@ -66,11 +66,15 @@ func (r *Router) install(base *Table, changes *wire.Map, from *remote.Node, d *r
 	if t.source = from; old != nil && old.source != nil && t.Version < old.Version {
 		old.source.NoteMisleading()
 	}
+	at := 0 // in the old table
 	for i := range t.Routes {
 		route := &t.Routes[i]
 		was := route
 		if old != nil {
-			was = old.Find(route.Lo)
+			for at+1 < len(old.Routes) && bytes.Compare(old.Routes[at+1].Lo, route.Lo) <= 0 {
+				at++
+			}
+			was = &old.Routes[at]
 			if route.succeed(was, epoch); bytes.Equal(was.Lo, route.Lo) && bytes.Equal(was.Hi, route.Hi) {
 				route.History = was.History
 			}

@@ -36,8 +36,7 @@ type Table struct {
 	byWriteURL map[string]*remote.Node
 	byID       map[wire.Peer]*remote.Node
 
-	shards map[uint32]wire.Route
-	Peers  map[wire.Peer]wire.PeerInfo
+	Peers map[wire.Peer]wire.PeerInfo
 }
 
 // A Route says who holds a shard.
@@ -47,6 +46,7 @@ type Route struct {
 	WriteURL string         // the primary's; empty if there is none
 	Backups  []string       // the write URLs of the other members
 	Holders  []*remote.Node // the primary first
+	mapped   *wire.Route    // as the map has it
 	cached   bool
 	members  int             // how many of the holders are no caches
 	former   []formerPrimary // oldest first
@@ -88,30 +88,12 @@ func (t *Table) Index(key []byte) int {
 // Find returns key's route.
 func (t *Table) Find(key []byte) *Route { return &t.Routes[t.Index(key)] }
 
-// shardsBeside returns the shards that share no key with a changed route. So it leaves out those that were absorbed.
-func (t *Table) shardsBeside(changed []wire.Route) map[uint32]wire.Route {
-	shards := maps.Clone(t.shards)
-	byStart := func(a, b wire.Route) int { return bytes.Compare(a.Lo, b.Lo) }
-	i := 0
-	for _, r := range slices.SortedFunc(slices.Values(changed), byStart) {
-		for i = max(i, t.Index(r.Lo)); i < len(t.Routes) && page.Below(t.Routes[i].Lo, r.Hi); i++ {
-			delete(shards, t.Routes[i].Shard)
-		}
-	}
-	return shards
-}
-
+// buildTable returns base with some changes, or with a nil base those alone. A route that shares a key with a changed one goes,
+// as an absorbed shard's does. The others are only copied, since a large registry in trouble has a change every few milliseconds.
 func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, error) {
-	t := &Table{Version: changes.Version, shards: map[uint32]wire.Route{}}
+	t, old := &Table{Version: changes.Version}, []Route(nil)
 	if base != nil {
-		t.shards, t.Peers, t.Nodes, t.byID, t.byWriteURL = base.shardsBeside(changes.Routes), base.Peers, base.Nodes, base.byID, base.byWriteURL
-	}
-	for _, r := range changes.Routes {
-		if len(r.Members)+len(r.Caches) > maxHolders {
-			return nil, fmt.Errorf("the shard map gives shard %d more than %d holders", r.Shard, maxHolders)
-		}
-		r.Lo, r.Hi = bytes.Clone(r.Lo), bytes.Clone(r.Hi) // Let go of the reply.
-		t.shards[r.Shard] = r
+		old, t.Peers, t.Nodes, t.byID, t.byWriteURL = base.Routes, base.Peers, base.Nodes, base.byID, base.byWriteURL
 	}
 	// Most changes name no node, and a large registry's list takes tens of milliseconds to make.
 	if base == nil || len(changes.Peers) > 0 {
@@ -119,27 +101,55 @@ func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, er
 			return nil, err
 		}
 	}
-	t.Routes = make([]Route, 0, len(t.shards))
-	for _, r := range t.shards {
-		next := Route{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, WriteURL: t.Peers[r.Primary].WriteURL, cached: len(r.Caches) > 0}
-		for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Caches) {
-			if n := t.byID[id]; n != nil && !slices.Contains(next.Holders, n) {
-				next.Holders = append(next.Holders, n)
-			}
+	changed := make(map[uint32]*wire.Route, len(changes.Routes))
+	for _, r := range changes.Routes {
+		if len(r.Members)+len(r.Caches) > maxHolders {
+			return nil, fmt.Errorf("the shard map gives shard %d more than %d holders", r.Shard, maxHolders)
 		}
-		next.members = min(len(r.Members), len(next.Holders))
-		for _, id := range r.Members {
-			if id != r.Primary {
-				next.Backups = append(next.Backups, t.Peers[id].WriteURL)
-			}
-		}
-		t.Routes = append(t.Routes, next)
+		r.Lo, r.Hi = bytes.Clone(r.Lo), bytes.Clone(r.Hi) // Let go of the reply.
+		changed[r.Shard] = &r
 	}
-	slices.SortFunc(t.Routes, func(a, b Route) int { return bytes.Compare(a.Lo, b.Lo) })
+	news := slices.SortedFunc(maps.Values(changed), func(a, b *wire.Route) int { return bytes.Compare(a.Lo, b.Lo) })
+	t.Routes = make([]Route, 0, len(old)+len(news))
+	keepWhile := func(keeps func(*Route) bool) {
+		for ; len(old) > 0 && keeps(&old[0]); old = old[1:] {
+			if r := old[0]; changed[r.Shard] == nil && len(changes.Peers) > 0 {
+				t.Routes = append(t.Routes, t.routeOf(r.mapped))
+			} else if changed[r.Shard] == nil {
+				r.History = nil // It is the installer's to give.
+				t.Routes = append(t.Routes, r)
+			}
+		}
+	}
+	for _, r := range news {
+		keepWhile(func(o *Route) bool { return !page.Below(r.Lo, o.Hi) })
+		for len(old) > 0 && page.Below(old[0].Lo, r.Hi) {
+			old = old[1:]
+		}
+		t.Routes = append(t.Routes, t.routeOf(r))
+	}
+	keepWhile(func(*Route) bool { return true })
 	if err := page.CheckTiling(t.Routes, func(r Route) (uint32, []byte, []byte) { return r.Shard, r.Lo, r.Hi }); err != nil {
 		return nil, fmt.Errorf("the shard map: %w", err)
 	}
 	return t, nil
+}
+
+// routeOf finds the nodes that the map names for a shard.
+func (t *Table) routeOf(r *wire.Route) Route {
+	route := Route{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, WriteURL: t.Peers[r.Primary].WriteURL, cached: len(r.Caches) > 0, mapped: r}
+	for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Caches) {
+		if n := t.byID[id]; n != nil && !slices.Contains(route.Holders, n) {
+			route.Holders = append(route.Holders, n)
+		}
+	}
+	route.members = min(len(r.Members), len(route.Holders))
+	for _, id := range r.Members {
+		if id != r.Primary {
+			route.Backups = append(route.Backups, t.Peers[id].WriteURL)
+		}
+	}
+	return route
 }
 
 // changePeers gives a new table peers and nodes of its own, which are those that it shares with some changes.
