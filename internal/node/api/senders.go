@@ -107,7 +107,7 @@ func (ss *senders) took(account *pace.Account) {
 }
 
 func (ss *senders) review() {
-	now, mapVersion := time.Now(), ss.reads.Newest().MapVersion
+	now, mapVersion := time.Now(), ss.reads.Newest().OwnMapVersion
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	again := ss.credit.Review(now.Sub(ss.began))

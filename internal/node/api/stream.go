@@ -186,6 +186,7 @@ func (st *stream) tellAfter(delay time.Duration) {
 }
 
 // review sends a frame without results if the publisher needs one. A small change of its level waits for a gap since the last.
+// Of the map it hears only what concerns this node, or each failover would cost a frame on every stream of the registry.
 func (st *stream) review(now time.Time, gap time.Duration, mapVersion uint64) {
 	level := st.account.Level()
 	st.mu.Lock()
@@ -195,7 +196,7 @@ func (st *stream) review(now time.Time, gap time.Duration, mapVersion uint64) {
 	change := max(level-st.toldLevel, st.toldLevel-level)
 	moved := 64*change > st.toldLevel && (change >= heavyBytes || now.Sub(st.toldAt) >= gap)
 	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*pace.ReviewInterval-st.delayWithin(httpwire.MaxAnswerDelay)
-	if near && moved || silent || mapVersion != st.toldMapVersion {
+	if near && moved || silent || mapVersion > st.toldMapVersion {
 		st.tellAfter(st.leisure())
 	}
 }

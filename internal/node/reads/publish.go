@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -40,7 +41,7 @@ func (s *Service) install(v *view) {
 	s.Heard(v.epoch)
 	close(old.replaced)
 	s.notePublished(v)
-	if v.mapVersion > old.mapVersion {
+	if v.ownMapVersion > old.ownMapVersion {
 		s.tellOfMap()
 	}
 }
@@ -62,19 +63,24 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 	state := &epochState{root: root, tops: new(topsCheck)}
 	state.layout, v.index = layoutOf(n.Shards, old)
 	state.cuts, v.holdings = make([]cut, len(n.Shards)), make([]*holding, len(n.Shards))
+	changed := old.empty() || !maps.Equal(v.index, old.index) || !maps.Equal(v.peers, old.peers) ||
+		!slices.EqualFunc(state.layout, old.latest().layout, func(a, b shardRange) bool { return bytes.Equal(a.hi, b.hi) })
 	for i := range n.Shards {
 		sealed := &n.Shards[i]
 		h := old.holdingOf(sealed.Shard)
 		if h == nil {
 			h = &holding{shard: sealed.Shard}
 		}
-		h.learn(&sealed.ShardState, s.cfg.Self)
+		changed = h.learn(&sealed.ShardState, s.cfg.Self) || changed
 		at := v.index[sealed.Shard]
 		v.holdings[at] = h
 		state.cuts[at].fill(state.layout[at], n.Epoch, sealed, h)
 		if versions != nil {
 			state.cuts[at].attach(versions[i])
 		}
+	}
+	if v.ownMapVersion = old.ownMapVersion; changed {
+		v.ownMapVersion = n.MapVersion
 	}
 	for i := range n.Cached {
 		state.cached = append(state.cached, cachedCutOf(n.Epoch, &n.Cached[i]))

@@ -168,6 +168,7 @@ func (s *Service) Cores() int { return s.cfg.Cores }
 // Newest describes the last epoch published. It is zero before the first.
 type Newest struct {
 	Epoch, MapVersion uint64
+	OwnMapVersion     uint64    // the last that has changed anything of the node's own shards
 	Time              time.Time // when it was sealed
 	Hearsay           bool      // it is known only from peers, and may be long past
 }
@@ -178,7 +179,7 @@ func (s *Service) Newest() Newest {
 	if v.empty() {
 		return Newest{}
 	}
-	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time, Hearsay: v.hearsay}
+	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), OwnMapVersion: max(v.ownMapVersion, s.assigned.Load()), Time: v.latest().root.Time, Hearsay: v.hearsay}
 }
 
 // RegistryTime returns the time of day by the sealers' clocks, or zero before the first Publish.
@@ -191,7 +192,7 @@ func (s *Service) RegistryTime() time.Time {
 	return v.clock.at(s.cfg.Uptime())
 }
 
-// OnNewMap has f called whenever the map's version may have risen. It must not block.
+// OnNewMap has f called whenever Newest's OwnMapVersion may have risen. It must not block.
 func (s *Service) OnNewMap(f func()) { s.onNewMap.Store(&f) }
 
 func (s *Service) tellOfMap() {

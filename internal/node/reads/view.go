@@ -14,17 +14,18 @@ import (
 
 // A view is what readers see between two calls of Publish. It is immutable.
 type view struct {
-	epoch       uint64
-	windowStart uint64
-	hearsay     bool // it is from PublishHearsay, and has no time of publication and no clock
-	published   time.Time
-	clock       clock
-	replaced    chan struct{} // closed when the next epoch's view is in place
-	mapVersion  uint64
-	pins        []uint64
-	archived    bool // the registry has archives
-	peers       map[wire.Peer]wire.PeerInfo
-	lineage     wire.Lineage
+	epoch         uint64
+	windowStart   uint64
+	hearsay       bool // it is from PublishHearsay, and has no time of publication and no clock
+	published     time.Time
+	clock         clock
+	replaced      chan struct{} // closed when the next epoch's view is in place
+	mapVersion    uint64
+	ownMapVersion uint64 // the last that has changed anything of the node's own shards
+	pins          []uint64
+	archived      bool // the registry has archives
+	peers         map[wire.Peer]wire.PeerInfo
+	lineage       wire.Lineage
 
 	holdings []*holding        // one for each span of the latest layout
 	index    map[uint32]int    // from a shard to its place in holdings
@@ -130,8 +131,8 @@ type holders struct {
 	member, follower bool // this node is
 }
 
-// learn keeps the holders of the newest generation that it is shown.
-func (h *holding) learn(state *wire.ShardState, self wire.Peer) {
+// learn keeps the holders of the newest generation that it is shown, and reports whether they are others than it had.
+func (h *holding) learn(state *wire.ShardState, self wire.Peer) (changed bool) {
 	next := &holders{
 		Route:      wire.Route{Shard: state.Shard, Primary: state.Primary, Members: state.Members, Caches: state.Caches},
 		generation: state.Generation, leaving: state.Leaving,
@@ -139,8 +140,10 @@ func (h *holding) learn(state *wire.ShardState, self wire.Peer) {
 	}
 	for {
 		old := h.holders.Load()
-		if (old != nil && old.generation > next.generation) || h.holders.CompareAndSwap(old, next) {
-			return
+		if old != nil && old.generation > next.generation {
+			return false
+		} else if h.holders.CompareAndSwap(old, next) {
+			return old == nil || old.generation != next.generation || !slices.Equal(old.Members, next.Members) || !slices.Equal(old.Caches, next.Caches)
 		}
 	}
 }
