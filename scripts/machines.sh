@@ -37,7 +37,7 @@ names() { get "$1/" | sed -n 's/^<li><a href="\([^"]*\)".*/\1/p'; }
 pull() {
 	mkdir -p "$2"
 	while read -r file; do [ -e "$2/$file" ] || echo "$1/$file"; done |
-		xargs -r -n 100 curl --silent --fail --fail-early --retry 3 --remove-on-error --remote-name-all --output-dir "$2"
+		xargs -r -n 100 curl --silent --parallel --parallel-max 8 --no-progress-meter --fail --fail-early --retry 3 --remove-on-error --remote-name-all --output-dir "$2"
 }
 
 pull_tree() {

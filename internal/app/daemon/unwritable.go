@@ -123,7 +123,12 @@ type volumes struct {
 type volumeMeter struct {
 	looking singleflight.Group
 	last    atomic.Pointer[volumes]
+	// besideAt is when the other folders may be read again. It belongs to the look that is under way.
+	besideAt time.Time
 }
+
+// Each process of a machine reads the folders of all. Together they read one in besideGap, unless that would take over maxBesideGap.
+const besideGap, maxBesideGap = 10 * time.Millisecond, 2 * time.Minute
 
 func (m *volumeMeter) look(folder *registry.Process) volumes {
 	m.last.CompareAndSwap(nil, new(volumes))
@@ -131,7 +136,13 @@ func (m *volumeMeter) look(folder *registry.Process) volumes {
 	case <-time.After(statusWait):
 	case <-m.looking.DoChan("", func() (any, error) {
 		found := &volumes{refuses: tryWrite(folder.Path(registry.DataDir)) != nil}
+		if time.Now().Before(m.besideAt) {
+			found.missing = m.last.Load().missing
+			m.last.Store(found)
+			return found, nil
+		}
 		beside, _, _ := registry.ExpectedOn(filepath.Dir(folder.Dir)) // It may have none.
+		m.besideAt = time.Now().Add(min(time.Duration(len(beside)*len(beside))*besideGap, maxBesideGap))
 		for _, other := range beside {
 			if other.Absent != nil {
 				found.missing = append(found.missing, absolute(other.Dir))
