@@ -111,3 +111,16 @@ func TestALargeMapIsInMemoryOnlyWhileReadersUseIt(t *testing.T) {
 		wantInMemory("after a start", false)
 	}
 }
+
+func TestOnlyItsOwnShardsRaiseANodesOwnMapVersion(t *testing.T) {
+	c := readstest.New(t, readstest.Options{})
+	c.Seal()
+	was := []uint64{c.Nodes[0].Reads.Newest().OwnMapVersion, c.Nodes[1].Reads.Newest().OwnMapVersion}
+	c.Split(1, "j")
+	if got := c.Nodes[0].Reads.Newest(); got.OwnMapVersion != was[0] || got.MapVersion <= was[0] {
+		t.Errorf("another's split has taken it from %d to %+v", was[0], got)
+	}
+	if got := c.Nodes[1].Reads.Newest(); got.OwnMapVersion != got.MapVersion || got.MapVersion <= was[1] {
+		t.Errorf("its own split has taken it from %d to %+v", was[1], got)
+	}
+}
