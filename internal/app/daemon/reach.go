@@ -5,7 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"os"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ const (
 	reachTimeout = 3 * time.Second
 	// A port that answers in openDomains is open to the sealers, and not just on the leader's own machine.
 	openDomains = 2
+	// Ports that take connections and then fail are passed over for slowTrials, since an overloaded node's do that.
+	slowTrials = 5
 )
 
 // A trial is what the last try of a node found.
@@ -69,7 +72,9 @@ func (p *process) watchReach(ctx context.Context, s *sealer.Sealer) {
 		}
 		counts := judge(trials)
 		for _, t := range tried {
-			s.Probed(&wire.Reach{Node: t.ID, Closed: t.closed, Counts: counts(t)})
+			if t.closed == 0 || t.closed != t.slow || t.failures >= slowTrials {
+				s.Probed(&wire.Reach{Node: t.ID, Closed: t.closed, Counts: counts(t)})
+			}
 		}
 	}
 }
@@ -121,7 +126,7 @@ func (t *trial) run(ctx context.Context, credential *pki.Credential) {
 			if err != nil {
 				t.closed |= port
 			}
-			if connected && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)) {
+			if _, broke := errors.AsType[net.Error](err); connected && (broke || errors.Is(err, io.EOF)) {
 				t.slow |= port
 			}
 		})
