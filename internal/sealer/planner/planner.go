@@ -85,6 +85,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	if state.BeatsSince(p.first) >= settleEpochs && !r.outage {
 		r.relieveLaggards()
 		r.relievePins()
+		r.relieveShort()
 		r.planMerges()
 		r.spreadGrowth()
 		r.spreadSites()

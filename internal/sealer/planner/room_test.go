@@ -103,3 +103,13 @@ func TestALearnerThatRunsShortIsNotSeated(t *testing.T) {
 		t.Errorf("it has %d seats", w.seats(4))
 	}
 }
+
+func TestANodeThatIsShortOfRoomGivesReplicasUp(t *testing.T) {
+	w := newWorld(t, 6, 64)
+	w.settle(100)
+	before := w.seats(1)
+	w.room = map[wire.Peer]int64{1: -1}
+	if w.run(20); w.seats(1) >= before || w.seats(1) == 0 {
+		t.Errorf("it had %d replicas and has %d, want some to have gone", before, w.seats(1))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
@@ -14,10 +15,10 @@ import (
 func TestANodeKeepsToItsDiskAndStopsNoWrite(t *testing.T) {
 	t.Parallel()
 	const budgetBytes, valueBytes, rounds, records = 256 << 20, 48 << 10, 16, 512
-	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Spec.WindowEpochs, o.Spec.Scaling.ReplaceAfter = 3, 6, 10*time.Second })
 	dir := t.TempDir()
 	Run(t, "", "join", dir, c.invite(t), "--disk", "1MiB").want(t, exitUsage, "at least 256 MiB")
-	Spawn(t, "join", dir, c.invite(t), "--disk", "256MiB")
+	Spawn(t, "join", dir, c.invite(t), "--disk", "256MiB", "--memory", "256MiB")
 	c.awaitStatus(t, func(s *client.Status) bool { return len(s.Nodes) == 4 && s.Nodes[3].Primaries > 0 })
 	var mostBytes int64
 	for round := range rounds {
