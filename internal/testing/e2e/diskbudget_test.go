@@ -15,7 +15,9 @@ import (
 func TestANodeKeepsToItsDiskAndStopsNoWrite(t *testing.T) {
 	t.Parallel()
 	const budgetBytes, valueBytes, rounds, records = 256 << 20, 48 << 10, 16, 512
-	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Spec.WindowEpochs, o.Spec.Scaling.ReplaceAfter = 3, 6, 10*time.Second })
+	c := Start(t, func(o *devcluster.Options) {
+		o.Nodes, o.Spec.WindowEpochs, o.Spec.Scaling.ReplaceAfter = 3, 6, 10*time.Second
+	})
 	dir := t.TempDir()
 	Run(t, "", "join", dir, c.invite(t), "--disk", "1MiB").want(t, exitUsage, "at least 256 MiB")
 	Spawn(t, "join", dir, c.invite(t), "--disk", "256MiB", "--memory", "256MiB")
