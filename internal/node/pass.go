@@ -98,7 +98,9 @@ func (n *Node) startJobs() {
 	if !n.schedule.Keeps(n.signatures.Patient()) {
 		n.signatures.Start()
 	}
-	n.log.Start()
+	if !n.schedule.MoreToCome() || !n.log.PutOff() {
+		n.log.Start()
+	}
 	n.queue.Start(n.schedule.Phase())
 	n.allowance.Speed.Running(n.queue.Running(), n.env.Now())
 	n.allowance.SizeWindow(n.commits.Bytes())

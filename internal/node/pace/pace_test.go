@@ -355,7 +355,7 @@ func TestACrowdOfLightNodesLeavesOnlyTheNoticesTimeFree(t *testing.T) {
 
 func TestOnlyAShortRoundTakesShardsWithTheSameBackupsTogether(t *testing.T) {
 	const shards = 12
-	for writes, want := range map[int]int{600: 3, 2400: shards} {
+	for writes, want := range map[int]int{600: 3, 3000: shards} {
 		r := NewRounds[int](NewSpeed(interval, 1), gap, 0)
 		r.speed.finishedBytes = 1 << 30
 		r.Sealed(0, 0)
@@ -368,6 +368,25 @@ func TestOnlyAShortRoundTakesShardsWithTheSameBackupsTogether(t *testing.T) {
 		}
 		if len(routes) != shards || len(slices.Compact(slices.Clone(routes))) != want {
 			t.Errorf("a round of %d writes took the routes %v, want %d runs", writes, routes, want)
+		}
+	}
+}
+
+func TestAShortRoundTakesARouteInOneStepUnlessThatIsLong(t *testing.T) {
+	const shards, writes = 36, 1000 // for ten ticks
+	for routes, want := range map[int]int{6: 6, 1: 8} {
+		r := NewRounds[int](NewSpeed(interval, 1), gap, 0)
+		r.speed.finishedBytes = 1 << 30
+		r.Sealed(0, 0)
+		for s := range shards {
+			r.Took(s, &Intake{Route: uint64(s % routes)}, writes*assumedWriteBytes/shards)
+		}
+		steps := map[time.Duration]bool{}
+		for now := time.Duration(0); now < gap; now += machine.TickInterval {
+			r.Take(now, func(int, bool) { steps[now] = true })
+		}
+		if len(steps) != want || r.Taking() {
+			t.Errorf("%d routes were taken in %d steps, want %d", routes, len(steps), want)
 		}
 	}
 }

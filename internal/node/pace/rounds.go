@@ -19,7 +19,7 @@ const (
 	// If its computing takes over lightPercent, it takes its shards at that pace, within longestPercent.
 	lightPercent, longestPercent = 5, 90
 	// Up to roomyPercent, it leaves its batches the time to wait for each other on their way.
-	roomyPercent = 25
+	roomyPercent = 45
 	// An attestation needs transitPercent to reach a seal.
 	transitPercent = 8
 	// Answers may wait for company until answerPercent.
@@ -30,6 +30,9 @@ const (
 	// They take their notices over noticeSpread, but by lastNoticePercent, so that their reports are in time for the next plan.
 	noticeSpread, lastNoticePercent = 35, 55
 )
+
+// routeTicks of work are not yet a burst for a node's link and its readers.
+const routeTicks = 3
 
 // manyWrites in a beat take the cores far longer than the fixed work of its epochs does.
 const manyWrites = 2000
@@ -215,7 +218,7 @@ func (r *Rounds[S]) Idle() bool { return len(r.queue) == 0 && !r.parts }
 
 // Due returns when Take will have something to do.
 func (r *Rounds[S]) Due() time.Duration {
-	if r.taken < r.shards || r.fillsWindow() {
+	if r.Taking() || r.fillsWindow() {
 		return 0
 	}
 	return r.phaseEnd()
@@ -235,7 +238,7 @@ func (r *Rounds[S]) Take(now time.Duration, turn func(shard S, inRound bool)) {
 	}
 	end := r.shards
 	if passed := now - r.startAt + machine.TickInterval; passed < r.spread {
-		end = int(time.Duration(end) * passed / r.spread)
+		end = r.withRoute(int(time.Duration(end) * passed / r.spread))
 	}
 	for r.taken < end {
 		turn(r.pop(), true)
@@ -246,6 +249,24 @@ func (r *Rounds[S]) Take(now time.Duration, turn func(shard S, inRound bool)) {
 		turn(r.pop(), false)
 	}
 }
+
+// withRoute returns how many shards the round is to have taken, if it is due to have taken so many. The rest of
+// the last one's route goes along, unless that is more than routeTicks ahead.
+func (r *Rounds[S]) withRoute(due int) int {
+	if due <= r.taken || !r.Roomy() {
+		return due
+	}
+	route, most := r.queue[due-r.taken-1].Route, due+int(time.Duration(r.shards)*routeTicks*machine.TickInterval/r.spread)
+	for end := due; end <= most; end++ {
+		if end == r.shards || r.queue[end-r.taken].Route != route {
+			return end
+		}
+	}
+	return due
+}
+
+// Taking reports whether the round has begun, and has shards left to take.
+func (r *Rounds[S]) Taking() bool { return r.taken < r.shards }
 
 func (r *Rounds[S]) nextPhase(now time.Duration) {
 	switch r.phase {

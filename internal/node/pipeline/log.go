@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -145,6 +146,15 @@ func (l *Log) OutOfRoom() bool { return l.outOfRoom }
 
 // Settled reports whether the batches that were replayed are durable. Nothing may be attested before.
 func (l *Log) Settled() bool { return !l.unsettled }
+
+// PutOff reports whether all that has gathered is plain batches that this node leads. If so, the time until now is not held against the disk.
+func (l *Log) PutOff() bool {
+	if len(l.next.records) > len(l.next.batches) || l.running || slices.ContainsFunc(l.next.batches, func(b loggedBatch) bool { return !b.shard.Leads() || !b.batch.Plain() }) {
+		return false
+	}
+	l.next.since = l.env.Now()
+	return true
+}
 
 // Start appends what has gathered, unless an append is under way.
 func (l *Log) Start() {

@@ -141,6 +141,11 @@ func (b *Batch) Work() int {
 	return work
 }
 
+// Plain reports whether the batch has writes alone, and no date to keep.
+func (b *Batch) Plain() bool {
+	return len(b.Body.Writes()) > 0 && len(b.Body.Parts()) == 0 && b.Body.Date() == 0
+}
+
 // PlainBytes returns about how much of the batch's encoding is not parts.
 func (b *Batch) PlainBytes() (bytes int) {
 	if len(b.Body.Parts()) == 0 {

@@ -177,7 +177,7 @@ func (ls *Links) sendBatch(p *peers.Peer, s *shards.Shard, batch *replica.Batch)
 		l.outSize += batch.Evidence.ProofBytes
 	}
 	l.out.Batches, l.batches = append(l.out.Batches, b), append(l.batches, batch)
-	l.urgent = l.urgent || len(batch.Body.Writes()) == 0 || len(batch.Body.Parts()) > 0 || batch.Body.Date() != 0
+	l.urgent = l.urgent || !batch.Plain()
 	if l.outSize += len(b.Raw); l.outSize >= peers.MaxMessageBytes {
 		ls.Flush(p)
 	}

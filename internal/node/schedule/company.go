@@ -34,13 +34,16 @@ func (sc *Schedule) Holding(some bool) { sc.company.holding = some }
 // Patient reports whether the batches that this node closes now have time to wait at their backups.
 func (sc *Schedule) Patient() bool { return sc.rounds.Phase() == pace.Closing && sc.hasTime() }
 
-// Keeps reports whether patient batches are to go on waiting. They do until this node closes some of its own, or its time in the gap comes.
+// MoreToCome reports whether the node's round has yet to close more such batches, which can share an fsync and a report.
+func (sc *Schedule) MoreToCome() bool { return sc.rounds.Taking() && sc.Patient() }
+
+// Keeps reports whether patient batches are to go on waiting. They do until this node has closed its own, or its time in the gap comes.
 func (sc *Schedule) Keeps(waiting bool) bool {
 	c, now := &sc.company, sc.env.Now()
 	if c.until == 0 {
 		c.until = sc.rounds.CompanyBy(now)
 	}
-	if !waiting || !sc.hasTime() || sc.closed || now >= c.until {
+	if !waiting || !sc.hasTime() || sc.closed && !sc.rounds.Taking() || now >= c.until {
 		c.until = 0
 	}
 	sc.closed = false
