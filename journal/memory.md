@@ -81,7 +81,7 @@ If the system refuses the arena its addresses, pages stay in the heap, which is 
 Three machines vanished during the faults at the full size, though no node that survived had over 2.9 GB resident of the machine's 3.9. In a later preload one had 2.85 GB resident, but 3.57 GB of anonymous memory, and 38 MB available.
 422 huge pages were partly mapped. A hole that the runtime makes in one stops counting as resident, but the kernel frees it only when it runs short.
 
-`MADV_COLD` splits such pages, and leaves whole ones whole. A process now gives that advice on its heap, within 2 s of a change in what the runtime has released. A test reads the kernel's flags for both kinds of page.
+`MADV_COLD` splits such pages, and leaves whole ones whole. A process now gives that advice on its heap, within 2 s of a change in what the runtime has released. It [later came to do so only for pages with new holes](writes-in-company.md#what-only-real-machines-showed). A test reads the kernel's flags for both kinds of page.
 The arena gives back only whole huge pages. That this is what took the machines is likely, and not shown.
 
 ## Short by degrees

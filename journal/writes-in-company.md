@@ -2,5 +2,91 @@
 
 ## The problem
 
-At the full size a write cost the nodes 387 us, against a floor of 38. A node has 12 peers, and gets 25 writes a second for each shard.
-So most of that was paid for each message, wake-up, signature, job and fsync, with cold caches every time.
+At the full size a write cost the nodes 387 us, against a floor of 38. A node leads 830 writes a second in 33 shards, and has 12 peers. So a batch has 25 writes,
+and each message, signature, job and fsync was paid for by one or two batches, with cold caches every time.
+
+The same code takes 29 us for a write when two cores are kept full of writes alone. **So the cost is in how often a node changes its work, and not in the work.**
+
+## How it was measured
+
+- **Seven nodes** of one core's settings, with 117 shards of 34,000 records and 3,300 writes a second. Two nodes then share as many shards as at the full size, and batches are as large. A node's own chores weigh twice as much.
+  The builds were patched to keep no backup's pages, as at the full size.
+- **Three nodes** of 1 GiB with 30 full shards, where the size of the heap matters.
+- **Profiles of 21 real nodes of 246, and of 20 of 60.** These were different machines, so they show only shares.
+
+Rivals ran at the same moment on the same three cores of a busy machine. Figures are us of the nodes' CPU for a sealed write, from `perf` with the kernel. One build differs from itself by up to half between runs, and by about 3% within one.
+No answer was wrong in any run.
+
+## Each cost beside its floor
+
+These are from the real nodes. The second column has others' work on the curve too. The floors are counts times the prices of warm operations.
+
+| Part | Before | After the first six changes | Floor | What it is paid for |
+|---|--:|--:|--:|---|
+| Reads, and the curve | 164 | 158 | 27 | Not this entry's subject |
+| Applying | 32 | 32 | 5 | 10 KB of a page from memory, 220 hashes, and 850 bytes of multiproof |
+| The loop | 39 | 28 | 0.9 | 100 replicas at each seal and review, and a pass for each message |
+| Messages among nodes | 40 | 30 | 2.7 | 2.7 KB a write, and 48 pulses a second each way |
+| Signatures | 27 | 14 | 1.4 | Each message of a publisher, on three nodes |
+| Publishers' streams | 19 | 5 | 1 | The same messages |
+| The WAL | 12 | 8 | 0.6 | Each append: a write, an fsync and five looks at the file's name |
+| Commits and upkeep | 12 | 14 | 0.7 | |
+| Go's scheduler and collector, and the rest | 42 | 36 | 0 | Wake-ups, and six threads on one core |
+| **A write** | **387** | **324** | **38** | |
+
+## What was built
+
+| Change | Why | Its own gain |
+|---|---|---|
+| **A backup does its primaries' batches together** at any modest load, and a batch leaves with its aids and terms. A state diff waits for the next review | Only light nodes did, and a node with cold pages never counted as light | 256 to 206. Fsyncs 33 to 14 a second. Acknowledgements' p99 1.83 s in both |
+| **A lane holds its writes for its node's round** | A lane left at 16 writes, and a client of few nodes left for all whenever one was near its round. A rest that had been told just before a round was of no use after it | With the next two rows, 159 to 145. Signatures and streams, 14.4 to 7.3 |
+| The backup after the primary attests first | By the shard's number, both backups of a group attested for each primary. Now half of a node's peers send it nothing that a seal waits for | Not timed apart |
+| Busy nodes pulse at the same moment | Their offsets are for nodes that share a machine | Not timed apart. Messages 12.6 to 10.7 |
+| **A state diff carries the commitment** | The third replica's sum only showed that its own earlier digests were the others'. A checksum shows that too | Not timed apart. Both backups' sums took 15 us on the real nodes |
+| Clocks are read without the runtime's knowledge, and 16 writers stay | Each reading woke the monitor thread, and each burst of pulses grew eight new stacks | Within the noise |
+| **Huge pages are joined again** | See below | 163 to 148, and 144 to 139 |
+| **A round goes route by route, with one fsync** | See below | Fsyncs 14 to 9 at 8,000 writes a second, and 20 to 10 at 18,000. CPU 3% less in both |
+
+### Waiting costs no time
+
+A write is answered at the seal, so it gains nothing by being attested early. Rounds lie between 10 and 60% of the gap, and a backup waits until its own round is over, or until a time of its own between 45 and 70%.
+What comes later is done at once. The price is less slack before the seal. So a node stops waiting for ten gaps after a miss, a slow fsync, or any trouble of a peer, and dated batches and transactions never wait.
+The real nodes had 0.12% of their batches late afterwards, and other machines 0.8% before.
+
+A publisher sends at three quarters of the rest, and again just before the round. With one message, a publisher that stalled at that moment would make a second's writes late, and now only the newest quarter.
+A thin lane keeps to the first rule alone, since a crowd's writes would otherwise all come in the same 30 ms.
+
+### What only real machines showed
+
+**The first change did a third of what it had done here.** The real nodes still had 38 fsyncs a second. A job there shares its core with tunnels and readers, so a round was spread over 190 ms, where ours were not spread at all.
+Each of its ten ticks had an fsync, a job and a report, and ended the wait of the other primaries' batches. A quarter of the rounds were also too long to count as roomy.
+Now a round of up to 45% of the gap takes the shards with the same backups in one step, and syncs once at its end. Taking all at once would send 2 MB in one burst, which reads would wait behind.
+
+**The heap had lost its huge pages.** Advice that [splits a page with a hole](memory.md#what-the-kernel-does-not-count) took 3.5 to 6 us a write, which it could only if most pages were small.
+On three dense nodes, 24 to 52% of the heap was still in huge pages after the preload. The kernel joins them again at only 1.6 MB a second. Joining one node's by hand took it from 1.00 and 1.13 times its neighbours' CPU to 0.95 and 0.94.
+A node now asks which pages are resident, splits only those with new holes, and joins those that have filled again. That keeps 85 to 94% in huge pages.
+A first touch took 6 ms for each, so joining has 2% of the time, and a page that is holed again waits twice as long.
+
+## What did not pay
+
+| Tried | Result |
+|---|---|
+| [State diffs for backups whose pages fit](../research/aids/state-diffs-everywhere.patch) | The plain shape took 73.6 us against 77.2, and 94.3 against 103.3, with the same acknowledgements. But the third replica then hides no slow attester, and is cold when it must take over at the peak. We kept it warm |
+| One thread for Go code whenever no job runs, however busy the node | 134 us against 143, but read p99 7.5 ms against 5.8. At the full size the reads' tail is the limit, and half of the core is idle |
+| Prefetching the read path's code when a node wakes | 4,600 lines took 19 us to fetch and saved 13, of 160. Each round drew at random whether to. So cold instructions are under a tenth of a cold read |
+
+Counted, and not built:
+
+| Idea | Why not |
+|---|---|
+| Half the pulses | About 3% of a node, for a failover that is up to 0.25 s later |
+| The third replica checks no signature until it has to attest | About 3 us, but it could then neither count a publisher's rate nor accuse a primary |
+| Commits every four seconds | About 2 us, most of which readers would pay again for three more layers of changes |
+| Fewer copies between the socket and the WAL | Each of the five is 0.4 to 0.8 us, and only two of them touch cold memory |
+| Hint files that build on the last | They cost about 4 us a write in the long run, and 15 just after a preload. They would have to become a second store |
+
+## Wrong guesses
+
+- *A node has hundreds of peers, and fewer would be the cure.* [Placement](placement.md) already gives it twelve.
+- *The write path collapses past the peak.* With writes alone, two overloaded cores sealed 60,900 a second against the release's 56,400. With reads they sealed 18,000 against 31,400, in one run each, since a read that has queued asks for older terms.
+- *A pulse's offset could not matter to a node without peers.* Such a node counted as busy, and so began off its beat.
