@@ -60,7 +60,16 @@ Such terms are no longer sent, and copies that have failed together wait for the
 ## The key without IFMA
 
 The opening key is made by [complete formulas without branches](bugs/setup-timing-tells-secrets.md), which ran on a field written in Go. They now have kernels with MULX and ADX, and a test reads those for branches and indexed loads.
-A slot took 566, 452 and 564 us, and takes 348, 312 and 325. With IFMA it takes 45. Sharing the doublings among a point's products would give another 1.4 to 1.7 times, by count.
+A slot took 566, 452 and 564 us, and takes 348, 312 and 325.
+
+Six of a slot's seven products now also share their doublings, which need no secrecy. By count that is 1.45 times less, but the additions and the reading of tables remain. These are us a slot, from three runs in turns on a busy core.
+
+| | Before | After |
+|---|--:|--:|
+| Without IFMA | 324, 257, 285 | 211, 188, 270 |
+| With it | 43.0, 43.6, 44.3 | 38.3, 43.0, 44.2 |
+
+With IFMA the larger tables leave the first cache, and little is gained. So a key takes about five times as long without IFMA, where it took eleven.
 
 ## Counted, and not built
 

@@ -18,4 +18,4 @@ jumps of the field, the formulas, the split and the table's reader are checks of
 Power and clock speed can still depend on the data.
 
 **Cost.** A point takes 10.4 µs where it took 5.0. Without IFMA it takes 71 µs, where it took 32 with MULX and 64 without. A default `init` took 25 s of CPU where it took 13. Reads and writes are untouched.
-[Kernels with MULX](../full-shards.md#the-key-without-ifma) have since taken two fifths off the time without IFMA, and a test holds those to having no branch.
+[Kernels with MULX](../full-shards.md#the-key-without-ifma) and shared doublings have since taken over half off the time without IFMA, and a test holds those to having no branch.

@@ -1,6 +1,7 @@
 package curve
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -13,6 +14,8 @@ import (
 const (
 	secretDigitBits = 4
 	digitsPerWord   = 64 / secretDigitBits
+	// A point that meets several secrets is first doubled into secretTeeth, evenly spaced, so each takes fewer doublings.
+	secretTeeth = 4
 )
 
 // A secretGroup has the formulas for P, which is made of words alone. They cover every case alike.
@@ -23,10 +26,10 @@ type secretGroup[P any] interface {
 	Take(p, q *P, mask *uint64) // sets p to q if mask is all ones, and leaves it if that is 0
 }
 
-// A secretLadder is the memory of one multiplication.
+// A secretLadder is the memory of the multiplications of one point.
 type secretLadder[P any] struct {
 	// Each table has a point times 0 to 8. The caller sets the first two entries.
-	tables               [2][1<<(secretDigitBits-1) + 1]P
+	tables               [][1<<(secretDigitBits-1) + 1]P
 	sum, picked, negated P
 	mask                 uint64
 }
@@ -41,15 +44,23 @@ func secretDigits(words ...uint64) []int8 {
 	return digits
 }
 
-// run sets sum to that of each table's point times its digits.
-func (l *secretLadder[P]) run(g secretGroup[P], digits ...[]int8) {
-	for t := range digits {
+func newSecretLadder[P any](tables int) *secretLadder[P] {
+	return &secretLadder[P]{tables: make([][1<<(secretDigitBits-1) + 1]P, tables)}
+}
+
+// fill completes the tables from their first two entries.
+func (l *secretLadder[P]) fill(g secretGroup[P]) {
+	for t := range l.tables {
 		table := &l.tables[t]
 		for i := 2; i < len(table); i++ {
 			table[i] = table[i-1]
 			g.Add(&table[i], &table[1])
 		}
 	}
+}
+
+// run sets sum to that of each table's point times its digits.
+func (l *secretLadder[P]) run(g secretGroup[P], digits ...[]int8) {
 	l.sum = l.tables[0][0]
 	for i := len(digits[0]) - 1; i >= 0; i-- {
 		for t := range digits {
@@ -143,21 +154,29 @@ func randomElement() limbs {
 
 var g1Formulas = completeFormulas[limbs]{baseField}
 
-// ScaleAll sets out[i] to s·points[i], in a time that does not depend on s. The two slices may be the same.
-func ScaleAll(out, points []Point, s *Scalar) { scaleAll(fastestScaler(), out, points, s) }
+// ScaleAll sets out[k*len(points)+i] to secrets[k]·points[i], in a time that does not depend on the secrets.
+// out may start where points does. Several secrets share most of their doublings.
+func ScaleAll(out, points []Point, secrets ...*Scalar) {
+	scaleAll(fastestScaler(), out, points, secrets)
+}
 
-// A scaler sets each of out to a·points[i] + b·rotated[i], for the digits of a and b.
-type scaler func(out []homogeneous[limbs], points, rotated []Point, a, b []int8)
+// A scaler sets out[k*n+i] to the sum over t of bases[t][i] times digits[k][t], where each of bases has n points.
+type scaler func(out []homogeneous[limbs], bases [][]Point, digits [][][]int8)
 
-func scaleAll(scale scaler, out, points []Point, s *Scalar) {
-	a, b := split(new(scalarField.plain(limbsOf(*s))))
-	rotated, scaled := make([]Point, len(points)), make([]homogeneous[limbs], len(points))
-	for i := range points {
-		rotated[i].X.Mul(&points[i].X, &beta)
-		rotated[i].Y = points[i].Y
+func scaleAll(scale scaler, out, points []Point, secrets []*Scalar) {
+	teeth := 1
+	if len(secrets) > 1 {
+		teeth = secretTeeth
 	}
-	scale(scaled, points, rotated, secretDigits(a.lo, a.hi), secretDigits(b.lo, b.hi))
-	sums := make([]Jacobian, len(points))
+	digits := make([][][]int8, len(secrets))
+	for k, s := range secrets {
+		a, b := split(new(scalarField.plain(limbsOf(*s))))
+		both := append(secretDigits(a.lo, a.hi), secretDigits(b.lo, b.hi)...)
+		digits[k] = slices.Collect(slices.Chunk(both, len(both)/(2*teeth)))
+	}
+	scaled := make([]homogeneous[limbs], len(secrets)*len(points))
+	scale(scaled, secretBases(points, teeth), digits)
+	sums := make([]Jacobian, len(scaled))
 	for i := range sums {
 		x, y, z := g1Formulas.blinded(&scaled[i], randomElement())
 		sums[i] = Jacobian{X: x.words(), Y: y.words(), Z: z.words()}
@@ -165,21 +184,49 @@ func scaleAll(scale scaler, out, points []Point, s *Scalar) {
 	new(divider).affine(sums, func(i int) *Point { return &out[i] })
 }
 
-func plainScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
-	scaleEach(g1Formulas, out, points, rotated, a, b)
+// secretBases returns each tooth of the points, and then each of those rotated. No secret has a part in them.
+func secretBases(points []Point, teeth int) [][]Point {
+	bases := append(make([][]Point, 0, 2*teeth), points)
+	for len(bases) < teeth {
+		last, next := bases[len(bases)-1], make([]Point, len(points))
+		withWorkspace(len(points), func(w *workspace) {
+			w.weights = append(w.weights[:0], smallWeight(1<<(128/secretTeeth)))
+			for i := range last {
+				w.add(next, i, Sum{Points: last[i : i+1]})
+			}
+			w.flush(next)
+		})
+		bases = append(bases, next)
+	}
+	for _, tooth := range bases {
+		rotated := slices.Clone(tooth)
+		for i := range rotated {
+			rotated[i].X.Mul(&rotated[i].X, &beta)
+		}
+		bases = append(bases, rotated)
+	}
+	return bases
+}
+
+func plainScaler(out []homogeneous[limbs], bases [][]Point, digits [][][]int8) {
+	scaleEach(g1Formulas, out, bases, digits)
 }
 
 // scaleEach is a scaler that takes one point at a time.
-func scaleEach(g secretGroup[homogeneous[limbs]], out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
-	l, identity := new(secretLadder[homogeneous[limbs]]), homogeneous[limbs]{y: limbsOf(one)}
-	for i := range out {
-		for t, p := range [2]Point{points[i], rotated[i]} {
+func scaleEach(g secretGroup[homogeneous[limbs]], out []homogeneous[limbs], bases [][]Point, digits [][][]int8) {
+	l, identity, n := newSecretLadder[homogeneous[limbs]](len(bases)), homogeneous[limbs]{y: limbsOf(one)}, len(bases[0])
+	for i := range n {
+		for t := range bases {
+			p := &bases[t][i]
 			if l.tables[t][0], l.tables[t][1] = identity, identity; !p.IsInfinity() {
 				l.tables[t][1] = homogeneous[limbs]{limbsOf(p.X), limbsOf(p.Y), limbsOf(one)}
 			}
 		}
-		l.run(g, a, b)
-		out[i] = l.sum
+		l.fill(g)
+		for k := range digits {
+			l.run(g, digits[k]...)
+			out[k*n+i] = l.sum
+		}
 	}
 }
 
@@ -189,8 +236,9 @@ func ScaleG2Generator(s *Scalar) (q bn254.G2Affine) {
 	var b3 bn254.E2 // The generator lies on y² = x³ + b.
 	b3.Sub(new(bn254.E2).Square(&g.Y), b3.Square(&g.X).Mul(&b3, &g.X)).MulByElement(&b3, new(fp.NewElement(3)))
 	f, unit := completeFormulas[limbsPair]{quadraticField{limbsPairOf(b3)}}, limbsPair{limbsOf(one)}
-	l := new(secretLadder[homogeneous[limbsPair]])
+	l := newSecretLadder[homogeneous[limbsPair]](1)
 	l.tables[0][0].y, l.tables[0][1] = unit, homogeneous[limbsPair]{limbsPairOf(g.X), limbsPairOf(g.Y), unit}
+	l.fill(f)
 	l.run(f, secretDigits(new(scalarField.plain(limbsOf(*s)))[:]...))
 	x, y, z := f.blinded(&l.sum, limbsPair{randomElement(), randomElement()})
 	return *q.FromJacobian(&bn254.G2Jac{X: x.element(), Y: y.element(), Z: z.element()})

@@ -35,8 +35,8 @@ func (x *limbs) take(y *limbs, mask uint64) {
 	x.w3 ^= (x.w3 ^ y.w3) & mask
 }
 
-func mulxScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
-	scaleEach(mulxComplete{g1Formulas}, out, points, rotated, a, b)
+func mulxScaler(out []homogeneous[limbs], bases [][]Point, digits [][][]int8) {
+	scaleEach(mulxComplete{g1Formulas}, out, bases, digits)
 }
 
 // vectorFormulas are completeFormulas for eight points. Their assembly has no branch.
@@ -48,24 +48,27 @@ func (vectorFormulas) Negate(p *projective) { negateProjective(p) }
 
 func (vectorFormulas) Take(p, q *projective, mask *uint64) { takeProjective(p, q, mask) }
 
-func vectorScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
-	l := new(secretLadder[projective])
+func vectorScaler(out []homogeneous[limbs], bases [][]Point, digits [][][]int8) {
+	l, n := newSecretLadder[projective](len(bases)), len(bases[0])
 	var pool [1 + lanes]Point
 	var none, each [lanes]ref
 	for i := range each {
 		each[i] = refTo(1 + i)
 	}
-	for at := 0; at < len(out); at += lanes {
-		for t, from := range [2][]Point{points, rotated} {
+	for at := 0; at < n; at += lanes {
+		for t, from := range bases {
 			copy(pool[1:], from[at:])
 			loadProjective(&l.tables[t][0], &pool[0], &none)
 			loadProjective(&l.tables[t][1], &pool[0], &each)
 		}
-		l.run(vectorFormulas{}, a, b)
-		var xyz [3][lanes]fp.Element
-		storeProjective(&xyz, &l.sum)
-		for i := range min(lanes, len(out)-at) {
-			out[at+i] = homogeneous[limbs]{limbsOf(xyz[0][i]), limbsOf(xyz[1][i]), limbsOf(xyz[2][i])}
+		l.fill(vectorFormulas{})
+		for k := range digits {
+			l.run(vectorFormulas{}, digits[k]...)
+			var xyz [3][lanes]fp.Element
+			storeProjective(&xyz, &l.sum)
+			for i := range min(lanes, n-at) {
+				out[k*n+at+i] = homogeneous[limbs]{limbsOf(xyz[0][i]), limbsOf(xyz[1][i]), limbsOf(xyz[2][i])}
+			}
 		}
 	}
 }

@@ -19,18 +19,33 @@ func edgeSecrets(s *source) []Scalar {
 	return secrets
 }
 
+func checkScaling(t *testing.T, scale scaler, points []Point, secrets ...*Scalar) {
+	t.Helper()
+	got := make([]Point, len(secrets)*len(points))
+	scaleAll(scale, got, points, secrets)
+	for j := range got {
+		k, p := secrets[j/len(points)], &points[j%len(points)]
+		if want := *new(Point).ScalarMultiplication(p, k.BigInt(new(big.Int))); got[j] != want {
+			t.Fatalf("%v times %v, among %d secrets: got %v, want %v", k, p, len(secrets), &got[j], &want)
+		}
+	}
+}
+
+func FuzzScaleAll(f *testing.F) {
+	f.Add([]byte{0x88, 0x88, 0x88, 0x88}, []byte{1, 0, 0, 0, 0})
+	points := append(newSource(5).points(2), Point{})
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		checkScaling(t, fastestScaler(), points, new(Scalar).SetBytes(a), new(Scalar).SetBytes(b))
+	})
+}
+
 func TestSecretArithmeticMatchesTheLibrary(t *testing.T) {
 	s := newSource(3)
 	points, secrets := append(s.points(9), Point{}), edgeSecrets(s)
 	for i, k := range secrets {
 		for _, scale := range []scaler{plainScaler, fastestScaler()} {
-			got := make([]Point, len(points))
-			scaleAll(scale, got, points, &k)
-			for j := range got {
-				if want := *new(Point).ScalarMultiplication(&points[j], k.BigInt(new(big.Int))); got[j] != want {
-					t.Fatalf("secret %d, point %d: got %v, want %v", i, j, &got[j], &want)
-				}
-			}
+			checkScaling(t, scale, points, &k)
+			checkScaling(t, scale, points, &k, &secrets[(i+1)%len(secrets)])
 		}
 		if got, want := ScaleG2Generator(&k), *new(bn254.G2Affine).ScalarMultiplicationBase(k.BigInt(new(big.Int))); got != want {
 			t.Fatalf("secret %d in G2: got %v, want %v", i, &got, &want)
@@ -72,12 +87,13 @@ func (g wrappingIntegers) Take(p, q, mask *uint64) {
 }
 
 func TestEverySecretTakesTheSameSteps(t *testing.T) {
-	l := new(secretLadder[uint64])
+	l := newSecretLadder[uint64](2)
 	l.tables[0][1], l.tables[1][1] = 1, 3
 	var want []string
 	for _, k := range edgeSecrets(newSource(4)) {
 		var got []string
 		a, b := split(new(k.Bits()))
+		l.fill(wrappingIntegers{&got})
 		if l.run(wrappingIntegers{&got}, secretDigits(a.lo, a.hi), secretDigits(b.lo, b.hi)); l.sum != a.lo+3*b.lo {
 			t.Errorf("%v: got %d, want %d", &k, l.sum, a.lo+3*b.lo)
 		}

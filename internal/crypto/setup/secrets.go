@@ -63,36 +63,37 @@ func (s Secrets) ShardKeys(params scheme.Params, shard uint32) *ShardKeys {
 	slots, width := params.Slots(), 1+params.Levels()
 	bases := Bases(params, shard)
 	k := &ShardKeys{Deed: []Point{bases[slots]}, Bases: bases[:slots], Keys: make([]Point, slots*width)}
-	out := make([]Point, len(bases))
 
 	// The tag and the top levels have one factor for the whole shard.
-	for i, digit := range append([]int{0}, params.TopDigits(shard)...) {
-		if i == 0 {
-			curve.ScaleAll(out[:slots], k.Bases, s.factor(0, 0))
-		} else {
-			curve.ScaleAll(out, bases, s.factor(i, digit))
-			k.Deed = append(k.Deed, out[slots])
+	factors := []*commitment.Scalar{s.factor(0, 0)}
+	for i, digit := range params.TopDigits(shard) {
+		factors = append(factors, s.factor(1+i, digit))
+	}
+	k.Deed = append(k.Deed, make([]Point, len(params.Top))...)
+	curve.ScaleAll(k.Deed[1:], k.Deed[:1], factors[1:]...)
+
+	// The slots of a family differ only in their last factor.
+	radix := params.Lower[len(params.Lower)-1]
+	out := make([]Point, max(radix*width, slots/radix))
+	for first := 0; first < slots; first += radix {
+		all, under := factors, slots
+		for _, r := range params.Lower[:len(params.Lower)-1] {
+			under /= r
+			all = append(all, s.factor(len(all), first/under%r))
 		}
-		for slot := range slots {
-			k.Keys[slot*width+i] = out[slot]
+		curve.ScaleAll(out, k.Bases[first:][:radix], all...)
+		for n := range len(all) * radix {
+			k.Keys[(first+n%radix)*width+n/radix] = out[n]
 		}
 	}
-	under := slots
-	in, at := make([]Point, 0, slots), make([]int, 0, slots)
-	for j, radix := range params.Lower {
-		i := 1 + len(params.Top) + j
-		under /= radix
-		for digit := range radix {
-			in, at = in[:0], at[:0]
-			for first := digit * under; first < slots; first += radix * under {
-				for slot := first; slot < first+under; slot++ {
-					in, at = append(in, k.Bases[slot]), append(at, slot)
-				}
-			}
-			curve.ScaleAll(out[:len(in)], in, s.factor(i, digit))
-			for n, slot := range at {
-				k.Keys[slot*width+i] = out[n]
-			}
+	column := out[:slots/radix]
+	for digit := range radix {
+		for family := range column {
+			column[family] = k.Bases[family*radix+digit]
+		}
+		curve.ScaleAll(column, column, s.factor(width-1, digit))
+		for family := range column {
+			k.Keys[(family*radix+digit+1)*width-1] = column[family]
 		}
 	}
 	return k
