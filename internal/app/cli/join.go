@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,17 +29,29 @@ func inviteCommand(a *app) *cobra.Command {
 		archive    bool
 		start, end string
 		bucketURL  string
+		open       openInvitation
 	)
 	cmd := withOperator(&cobra.Command{
-		Use:   "invite HOST",
-		Short: "Print an invitation with which one machine joins as a node, a sealer or an archive",
+		Use:   "invite (HOST | --machines N | --withdraw INVITATION)",
+		Short: "Print an invitation with which a machine joins as a node, a sealer or an archive, or many as nodes",
 		Long: "Print an invitation for the machine that the others and the clients will reach as HOST. It works\n" +
 			"once, for whoever has it first, so pass it on as you would a password.\n\n" +
 			"A host whose name is the failure domain of other hosts, as a readdressed machine's old address\n" +
-			"is, needs --domain.",
+			"is, needs --domain.\n\n" +
+			"With --machines, one invitation admits that many nodes, each with its own key and address. Give\n" +
+			"--domain to put them all in one failure domain, so that no shard has two of them, or else\n" +
+			"--domain-per-host. --withdraw ends an invitation early.",
 		Example: "  ssh 10.0.0.7 shardroot join /var/lib/shardroot $(shardroot invite 10.0.0.7)",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if !open.until.IsZero() {
+				validFor = time.Until(open.until)
+			}
+			if len(args) == 0 {
+				return open.run(cmd, a, machine, validFor)
+			} else if err := refuseFlags(cmd, "with a HOST", "machines", "domain-per-host", "withdraw"); err != nil {
+				return err
+			}
 			var seat wire.Peer
 			if adds && replaces != "" {
 				return usageErrorf("--sealer adds a sealer and --replace takes the place of one: give only one of them")
@@ -64,7 +77,7 @@ func inviteCommand(a *app) *cobra.Command {
 				return err
 			}
 			if validFor <= 0 || validFor > wire.MaxInvitationLife {
-				return usageErrorf("--valid must be positive and at most %v", wire.MaxInvitationLife)
+				return usageErrorf("--valid or --until must give a time that is positive and at most %v", wire.MaxInvitationLife)
 			}
 			machine.Host = args[0]
 			place, err := machine.Place(seat)
@@ -100,6 +113,8 @@ func inviteCommand(a *app) *cobra.Command {
 	flags.BoolVar(&adds, "sealer", false, "become one more sealer, in place of a node; add two, one after the other")
 	flags.StringVar(&replaces, "replace", "", "take the place of this `sealer`, in place of becoming a node")
 	flags.DurationVar(&validFor, "valid", defaultInvitationLife, "how long it can be used")
+	open.add(flags)
+	cmd.MarkFlagsMutuallyExclusive("valid", "until")
 	return cmd
 }
 
@@ -109,6 +124,8 @@ func joinCommand(a *app) *cobra.Command {
 		noServe bool
 		lost    bool
 		without []wire.Peer
+		host    string
+		port    uint16
 	)
 	cmd := &cobra.Command{
 		Use:   "join FOLDER INVITATION",
@@ -130,7 +147,17 @@ func joinCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			p, err := operator.Join(cmd.Context(), invitation, args[0], lost, without...)
+			var p *registry.Process
+			if invitation.Host == operator.AnyHost {
+				if _, err := (registry.Machine{Host: cmp.Or(host, "localhost"), Port: int(port)}).Place(0); err != nil {
+					return withCode(exitUsage, err)
+				}
+				p, err = operator.JoinAt(cmd.Context(), invitation, args[0], host, port)
+			} else if err := refuseFlags(cmd, "with an invitation for one machine", "host", "port"); err != nil {
+				return err
+			} else if p, err = operator.Join(cmd.Context(), invitation, args[0], lost, without...); err != nil {
+				return operatorError(err)
+			}
 			if err != nil {
 				return operatorError(err)
 			}
@@ -152,6 +179,8 @@ func joinCommand(a *app) *cobra.Command {
 	}
 	serve.add(cmd.Flags())
 	cmd.Flags().BoolVar(&noServe, "no-serve", false, "stop once the folder is written")
+	cmd.Flags().StringVar(&host, "host", "", "with an invitation for many: the `name` or address at which others reach this machine (default: the one that the sealers see)")
+	cmd.Flags().Uint16Var(&port, "port", registry.DefaultPort, "with an invitation for many: the first of the node's three ports")
 	cmd.Flags().BoolVar(&lost, "lost", false, "the sealer to be replaced is gone for good; what only it holds is lost")
 	addPeersFlag(cmd.Flags(), &without, "without", "replace a sealer without these other `sealers`, whose machines you know to be off")
 	return cmd

@@ -126,7 +126,7 @@ func (t *trial) run(ctx context.Context, credential *pki.Credential) {
 			if err != nil {
 				t.closed |= port
 			}
-			if _, broke := errors.AsType[net.Error](err); connected && (broke || errors.Is(err, io.EOF)) {
+			if mayBeBusy(connected, err) {
 				t.slow |= port
 			}
 		})
@@ -136,6 +136,12 @@ func (t *trial) run(ctx context.Context, credential *pki.Credential) {
 	} else {
 		t.failures++
 	}
+}
+
+// mayBeBusy reports whether tryPort has failed as it does with an overloaded node.
+func mayBeBusy(connected bool, err error) bool {
+	_, broke := errors.AsType[net.Error](err)
+	return connected && (broke || errors.Is(err, io.EOF))
 }
 
 // tryPort returns nil if a port answers, with the given key unless it is the one for reads.

@@ -114,7 +114,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	if err != nil {
 		p.Log.Error("leaving certificates to the other sealers; copy this file from one of them, and restart", "file", p.Path(registry.DeputyFile), "err", err)
 	}
-	desk := &admin.Desk{Log: p.Log, Survey: p.env.survey, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy, Keepers: p.Keepers}}
+	desk := &admin.Desk{Log: p.Log, Survey: p.env.survey, PlaceOf: p.placeOf, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy, Keepers: p.Keepers}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	first := readFirstStart(p.Process)
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
@@ -138,6 +138,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	go p.watchStanding(ctx, s.Ready)
 	go p.followFormat(ctx)
 	go p.watchReach(ctx, s)
+	go p.followMoves(ctx, desk)
 	go p.introduceSealers(ctx, s)
 	go p.watchSeat(ctx, s, signer)
 	go p.watchAddress(ctx)

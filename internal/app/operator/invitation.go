@@ -17,6 +17,9 @@ import (
 
 const invitationPrefix = "shardroot-invitation-1."
 
+// AnyHost is the Host of an open invitation, with which many machines join.
+const AnyHost = "*"
+
 // An Invitation is all that a machine needs to join: a secret, and where to
 // bring it. The sealers' keys in it keep the secret from anyone else. As text it
 // is one word, the prefix and then its fields in URL-safe base64.
@@ -24,7 +27,7 @@ type Invitation struct {
 	Secret [32]byte
 	// Epoch was the newest when it was committed, so a sealer that has a later one is sure to have heard of it.
 	Epoch   uint64
-	Host    string          // the name by which the machine will be reached
+	Host    string          // the name by which the machine will be reached, or AnyHost
 	Sealers []wire.PeerInfo // only Addr and Key
 	// Bucket, unless empty, is the URL to which an archive is to back up. The sealers are not told of it.
 	Bucket string
@@ -78,25 +81,38 @@ func ParseInvitation(text string) (*Invitation, error) {
 // Invite returns an invitation that works once, within validFor. It makes a new
 // node at place, or with a sealer's ID there, hands that sealer's seat over. wire.NewSealer adds a seat.
 func (o *Operator) Invite(ctx context.Context, place wire.PeerInfo, validFor time.Duration) (*Invitation, error) {
-	return o.invite(ctx, place, validFor, nil)
+	return o.invite(ctx, wire.Invite{Place: place, ValidFor: validFor}, nil)
 }
 
 // InviteArchive is Invite for an archive of some keys. The ID of its place is wire.NewArchive.
 func (o *Operator) InviteArchive(ctx context.Context, place wire.PeerInfo, keys wire.KeyRange, validFor time.Duration) (*Invitation, error) {
-	return o.invite(ctx, place, validFor, &wire.ArchiveChange{Keys: keys})
+	return o.invite(ctx, wire.Invite{Place: place, ValidFor: validFor}, &wire.ArchiveChange{Keys: keys})
 }
 
-func (o *Operator) invite(ctx context.Context, place wire.PeerInfo, validFor time.Duration, archive *wire.ArchiveChange) (*Invitation, error) {
+// InviteMany returns an open invitation for so many nodes. Without a domain, each host is one of its own.
+func (o *Operator) InviteMany(ctx context.Context, machines uint32, domain, site string, validFor time.Duration) (*Invitation, error) {
+	return o.invite(ctx, wire.Invite{Place: wire.PeerInfo{Domain: domain, Site: site}, ValidFor: validFor, Machines: machines}, nil)
+}
+
+// Withdraw ends an invitation. The machines that an open one has admitted stay.
+func (o *Operator) Withdraw(ctx context.Context, i *Invitation) error {
+	_, err := ask[*wire.Done](ctx, o, &wire.Amendment{Invite: &wire.Invite{Digest: i.Digest(), Withdraw: true}})
+	return err
+}
+
+func (o *Operator) invite(ctx context.Context, invite wire.Invite, archive *wire.ArchiveChange) (*Invitation, error) {
 	i := new(Invitation)
 	rand.Read(i.Secret[:])
-	invite := &wire.Invite{Digest: i.Digest(), Place: place, ValidFor: validFor}
-	done, err := ask[*wire.Done](ctx, o, &wire.Amendment{Invite: invite, Archive: archive})
+	invite.Digest = i.Digest()
+	done, err := ask[*wire.Done](ctx, o, &wire.Amendment{Invite: &invite, Archive: archive})
 	if err != nil {
 		return nil, err
 	}
-	i.Epoch, i.Host = done.Epoch, placement.LocationOf(place).Host
+	if i.Epoch, i.Host = done.Epoch, AnyHost; invite.Machines == 0 {
+		i.Host = placement.LocationOf(invite.Place).Host
+	}
 	for _, p := range done.Sealers {
-		if p.ID != place.ID {
+		if p.ID != invite.Place.ID {
 			i.Sealers = append(i.Sealers, wire.PeerInfo{Addr: p.Addr, Key: p.Key})
 		}
 	}

@@ -1,11 +1,13 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -54,15 +56,26 @@ func Expelled(ctx context.Context, p *registry.Process, credential *pki.Credenti
 // with the same arguments, it finishes an interrupted join or returns the result.
 // If lost, what only the sealer to be replaced may have is given up. without names other sealers that are off.
 func Join(ctx context.Context, invitation *Invitation, machineDir string, lost bool, without ...wire.Peer) (*registry.Process, error) {
+	return join(ctx, invitation, machineDir, invitation.Host, &wire.JoinRequest{Lost: lost, Without: without})
+}
+
+// JoinAt is Join with an open invitation, for a node whose ports begin at the given one. Without
+// a host, it is reached at the address from which the sealers see it come.
+func JoinAt(ctx context.Context, invitation *Invitation, machineDir, host string, port uint16) (*registry.Process, error) {
+	own, _ := os.Hostname() // Without one it finds no neighbours, which it also does in a container.
+	return join(ctx, invitation, machineDir, cmp.Or(host, own), &wire.JoinRequest{Host: host, Port: port})
+}
+
+func join(ctx context.Context, invitation *Invitation, machineDir, host string, request *wire.JoinRequest) (*registry.Process, error) {
 	applicant, err := registry.Apply(machineDir, invitation.Digest())
 	if err != nil {
 		return nil, err
 	} else if applicant.Joined != nil {
 		return applicant.Joined, nil
 	}
-	request := &wire.JoinRequest{Secret: invitation.Secret, Epoch: invitation.Epoch, Signer: [32]byte(applicant.Signer), Lost: lost, Without: without, Program: release.This()}
+	request.Secret, request.Epoch, request.Signer, request.Program = invitation.Secret, invitation.Epoch, [32]byte(applicant.Signer), release.This()
 	beside := applicant.Beside
-	for _, other := range neighbours.Find(ctx, invitation.Host) {
+	for _, other := range neighbours.Find(ctx, host) {
 		beside = append(beside, other.Key)
 	}
 	if request.Request, err = applicant.Key.Request(beside...); err != nil {

@@ -140,8 +140,11 @@ func (a *Allowance) Walk(c *codec.C) {
 	codec.Uint(c, &a.Until)
 }
 
-// MaxInvitationLife is the longest that an Invite can be valid.
-const MaxInvitationLife = 30 * 24 * time.Hour
+// An Invite can be valid for so long, if it is for one machine and if it is for many.
+const (
+	MaxInvitationLife     = 30 * 24 * time.Hour
+	MaxOpenInvitationLife = 366 * 24 * time.Hour
+)
 
 // A Lease keeps Epoch provable for Epochs more, in place of any earlier Lease
 // of the same Holder. Zero Epochs end it.
@@ -163,13 +166,29 @@ type Invite struct {
 	Digest   Hash     // of the secret
 	Place    PeerInfo // its ID is the sealer to replace, NewArchive, or zero for a new node
 	ValidFor time.Duration
+	// Machines, unless zero, makes it an open invitation, which admits so many nodes at addresses of their choice.
+	// Its Place has only a site and a domain. Without that, each host is a domain of its own.
+	Machines uint32
+	// Withdraw ends the invitation with that Digest instead.
+	Withdraw bool
+}
+
+// MaxLife returns the longest that i may be valid for.
+func (i *Invite) MaxLife() time.Duration {
+	if i.Machines > 0 {
+		return MaxOpenInvitationLife
+	}
+	return MaxInvitationLife
 }
 
 // Walk implements codec.Walker.
 func (i *Invite) Walk(c *codec.C) {
 	i.Digest.Walk(c)
 	i.Place.Walk(c)
-	codec.Int(c, &i.ValidFor)
+	if codec.Int(c, &i.ValidFor); release.Six.In(c) {
+		codec.Uint(c, &i.Machines)
+		c.Bool(&i.Withdraw)
+	}
 }
 
 // A Join uses an Invite up. Repeated with the same keys, it changes nothing more.
@@ -181,6 +200,8 @@ type Join struct {
 	Beside []Hash
 	// Without has the staying sealers that are off by the operator's word, so that a replacement need not wait for them.
 	Without []Peer
+	// Place has the addresses of a node that comes with an open invitation.
+	Place PeerInfo
 }
 
 // Walk implements codec.Walker.
@@ -193,5 +214,6 @@ func (j *Join) Walk(c *codec.C) {
 	}
 	if release.Six.In(c) {
 		codec.Each(c, &j.Without, codec.Uint[Peer])
+		j.Place.Walk(c)
 	}
 }

@@ -104,6 +104,9 @@ type JoinRequest struct {
 	Program release.Program
 	Without []Peer // as in Join
 	Epoch   uint64 // the newest when the invitation was committed
+	// Port, unless zero, is the first of a node that comes with an open invitation. Without a Host, that is at the address from which it comes.
+	Host string
+	Port uint16
 }
 
 // Walk implements codec.Walker.
@@ -116,6 +119,8 @@ func (r *JoinRequest) Walk(c *codec.C) {
 	if release.Six.In(c) {
 		codec.Each(c, &r.Without, codec.Uint[Peer])
 		codec.Uint(c, &r.Epoch)
+		c.String(&r.Host)
+		codec.Uint(c, &r.Port)
 	}
 }
 

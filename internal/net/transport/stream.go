@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"net/netip"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/retry"
@@ -66,6 +67,24 @@ func (t *Transport) acceptStream(c *conn, socket *tls.Conn) {
 	t.peer(c.peer).stream = c
 	t.mu.Unlock()
 	t.streamEnded(c, t.runStream(c, socket))
+}
+
+// SeenAt returns the address from which a peer has dialled the stream in use, if it has.
+func (t *Transport) SeenAt(from wire.Peer) (ip netip.Addr) {
+	var c *conn
+	t.mu.Lock()
+	if p := t.peers[from]; p != nil {
+		c = p.stream
+	}
+	if t.mu.Unlock(); c == nil || !c.inbound {
+		return ip
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.socket != nil {
+		ip = ipOf(c.socket)
+	}
+	return ip
 }
 
 func (t *Transport) runStream(c *conn, socket *tls.Conn) (heard bool) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -47,6 +48,19 @@ var errHungUp = wire.Failf(wire.Invalid, "a sealer of an earlier release gave no
 // A Host answers a visitor, whose certificate is the authority's, or nil if it
 // showed none. Its errors reach the visitor as a Handler's do.
 type Host func(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error)
+
+type visitorKey struct{}
+
+// VisitorIP returns where the visitor comes from for whom a Host was given ctx.
+func VisitorIP(ctx context.Context) netip.Addr {
+	ip, _ := ctx.Value(visitorKey{}).(netip.Addr)
+	return ip
+}
+
+func ipOf(socket net.Conn) netip.Addr {
+	addr, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // That of a test's pipe is none.
+	return addr.Addr().Unmap()
+}
 
 // Visit sends one request to the peer port at addr. A *wire.Failure comes back as the error.
 func Visit(ctx context.Context, addr string, config *tls.Config, request wire.Message) (wire.Message, error) {
@@ -160,6 +174,7 @@ func (t *Transport) serveVisit(socket *tls.Conn, request wire.Message) {
 	ctx, cancel := context.WithTimeout(t.ctx, visitTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.NetConn().Close() })()
+	ctx = context.WithValue(ctx, visitorKey{}, ipOf(socket))
 	var visitor *x509.Certificate
 	if shown := socket.ConnectionState().PeerCertificates; len(shown) > 0 {
 		visitor = shown[0]

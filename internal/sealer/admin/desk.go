@@ -51,9 +51,12 @@ type Desk struct {
 	Welcome wire.Welcome
 	// Survey puts a wire.ReleasesRequest to a sealer, which may be this one.
 	Survey func(sealer wire.Peer) (wire.Message, error)
+	// PlaceOf returns the addresses of a node that comes with an open invitation.
+	PlaceOf func(context.Context, *wire.JoinRequest) (wire.PeerInfo, error)
 
 	waiting sync.Map // from an amendment's ID to a chan outcome
 	survey  survey
+	joining joinPace
 }
 
 type outcome struct {
@@ -71,6 +74,12 @@ func (d *Desk) Amended(id uint64, state *ledger.State, refusal error) {
 // commit has the leader put a in the log, and returns the state just after it.
 func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, error) {
 	return d.commitUnless(ctx, a, func(*ledger.State) bool { return false })
+}
+
+// Follow records the new addresses of a node that this sealer has found there.
+func (d *Desk) Follow(ctx context.Context, node wire.PeerInfo) error {
+	_, err := d.commit(ctx, wire.Amendment{Nodes: []wire.PeerInfo{node}})
+	return err
 }
 
 // commitUnless is commit, but offers a no more once the state shows that it was overtaken.
@@ -186,8 +195,8 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Join != nil || a.Parting != nil || a.Consent != nil || slices.ContainsFunc(a.Nodes, isNew) {
 		return nil, wire.Failf(wire.Denied, "a process is added only by invitation")
 	}
-	if a.Invite != nil && a.Invite.ValidFor > wire.MaxInvitationLife {
-		return nil, wire.Failf(wire.Invalid, "an invitation is valid for at most %v", wire.MaxInvitationLife)
+	if a.Invite != nil && a.Invite.ValidFor > a.Invite.MaxLife() {
+		return nil, wire.Failf(wire.Invalid, "such an invitation is valid for at most %v", a.Invite.MaxLife())
 	}
 	if err := checkSpelling(state, a.Invite); err != nil {
 		return nil, err
@@ -267,7 +276,9 @@ func describe(a *wire.Amendment) (attributes []any) {
 		add(true, "readdress", p.ID.String()+" "+p.Addr)
 	}
 	if a.Invite != nil {
-		add(true, "invite", a.Invite.Place.Addr)
+		add(a.Invite.Place.Addr != "", "invite", a.Invite.Place.Addr)
+		add(a.Invite.Machines > 0, "invite_machines", a.Invite.Machines)
+		add(a.Invite.Withdraw, "withdraw_invitation", true)
 	}
 	return attributes
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/release"
@@ -44,6 +45,11 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 		return d.welcomeSeated(key, fingerprint, r.Signer[:])
 	}
 	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer, Beside: pki.Beside(r.Request), Without: r.Without}
+	if r.Port != 0 {
+		if join.Place, err = d.PlaceOf(ctx, r); err != nil {
+			return nil, wire.Failf(wire.Invalid, "%v", err)
+		}
+	}
 	// Anyone can come this far, and must not be able to add to the log.
 	invitation, err := state.Invitation(join, state.UnixMilli)
 	if errors.Is(err, ledger.ErrNoInvitation) && state.Epoch <= r.Epoch {
@@ -53,6 +59,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	}
 	// A repeated join needs no leader, which may be waiting for this very newcomer.
 	if invitation.Place.Key != fingerprint {
+		if invitation.Machines > 0 && !d.joining.await(ctx, len(state.Nodes)) {
+			return nil, wire.Failf(wire.Unavailable, "too many machines are joining at once")
+		}
 		if state, invitation, err = d.use(ctx, invitation.Place.ID, join, r.Lost); err != nil {
 			return nil, err
 		}
@@ -67,6 +76,26 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 		return nil, err
 	}
 	return d.welcome(state, invitation.Place.ID, key, fingerprint)
+}
+
+// A join costs every sealer's loop time for each node that there is. So those of open invitations, which anyone may hold, are
+// joinGap apart and joinGapPerNode more, and one that would wait for over maxJoinWait is to come back.
+const joinGap, joinGapPerNode, maxJoinWait = 10 * time.Millisecond, 10 * time.Microsecond, 5 * time.Second
+
+type joinPace struct {
+	mu     sync.Mutex
+	nextAt time.Time
+}
+
+// await reports whether the turn of a join has come.
+func (p *joinPace) await(ctx context.Context, nodes int) bool {
+	p.mu.Lock()
+	rest := max(0, time.Until(p.nextAt))
+	if rest <= maxJoinWait {
+		p.nextAt = time.Now().Add(rest + joinGap + time.Duration(nodes)*joinGapPerNode)
+	}
+	p.mu.Unlock()
+	return rest <= maxJoinWait && wait.For(ctx, rest)
 }
 
 // awaitPartings returns a state in which the staying sealers hold up no replacement that join has begun.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 // This file applies what operators decide about pins, credentials and nodes.
@@ -51,7 +52,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 	}
 	for _, info := range a.Nodes {
 		if known, ok := l.Peer(info.ID); ok && (info.ID.IsSealer() || info.ID.IsArchive() || known.Addr != info.Addr) {
-			if err := l.readdress(known, info, before); err != nil {
+			if err := l.readdress(known, info, before, a.By != wire.Grantor{}); err != nil {
 				return err
 			}
 		} else if !l.putNode(info) {
@@ -119,7 +120,7 @@ func (s *State) Peer(p wire.Peer) (wire.PeerInfo, bool) {
 
 // readdress gives p the addresses of to. It keeps its key and its failure domain,
 // so what it holds and what it may say do not change. before is the state at the request's start.
-func (l *Ledger) readdress(p, to wire.PeerInfo, before *State) error {
+func (l *Ledger) readdress(p, to wire.PeerInfo, before *State, byOperator bool) error {
 	if to.Key != p.Key || to.Domain != p.Domain || l.Reseating != nil || l.Retirement != nil && l.Retirement.To.ID == p.ID {
 		return fmt.Errorf("%v is not as the request describes it, or a sealer is being replaced", p.ID)
 	}
@@ -132,11 +133,18 @@ func (l *Ledger) readdress(p, to wire.PeerInfo, before *State) error {
 	if err := l.checkMove(p, to, before); err != nil && !l.earlier {
 		return err
 	}
+	var left string
+	if byOperator && l.Format >= release.Six {
+		left = placement.LocationOf(p).Host
+	}
 	if p.Addr, p.URL, p.WriteURL = to.Addr, to.URL, to.WriteURL; p.ID.IsArchive() {
 		l.editArchive(l.archive(p.ID)).PeerInfo = p
 		return nil
 	} else if !p.ID.IsSealer() {
 		l.putNode(p)
+		moved := *l.Node(p.ID)
+		moved.Left = left
+		l.setNode(&moved)
 		return nil
 	}
 	p.Tenure++ // Every process takes the seat with the highest.

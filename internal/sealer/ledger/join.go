@@ -18,7 +18,7 @@ import (
 // This file admits new nodes, and gives a machine a sealer's seat: another's, or a new one.
 
 // ErrNoInvitation is the refusal of a secret that the ledger does not know.
-var ErrNoInvitation = errors.New("the invitation has expired, was made by an operator who has been revoked, or is not this registry's")
+var ErrNoInvitation = errors.New("the invitation has expired or was withdrawn, was made by an operator who has been revoked, or is not this registry's")
 
 // An Invitation stays until it expires. One that was used stays for as long as a Join
 // whose reply was lost may have to be repeated.
@@ -30,13 +30,18 @@ type Invitation struct {
 	ExpiresUnixMilli int64
 	By               wire.Grantor  // zero if it is from before that was recorded
 	Keys             wire.KeyRange // an archive's
+	// Machines is that of an open invitation, which has admitted so many as Admitted. Its Place never changes.
+	Machines, Admitted uint32
 }
 
 // Walk implements codec.Walker. It leaves By and Keys to the State.
 func (i *Invitation) Walk(c *codec.C) {
 	i.Digest.Walk(c)
 	i.Place.Walk(c)
-	codec.Int(c, &i.ExpiresUnixMilli)
+	if codec.Int(c, &i.ExpiresUnixMilli); release.Six.In(c) {
+		codec.Uint(c, &i.Machines)
+		codec.Uint(c, &i.Admitted)
+	}
 }
 
 func (i *Invitation) used() bool { return i.Place.Key != wire.Hash{} }
@@ -51,13 +56,23 @@ func (s *State) mayFinish(i *Invitation) bool {
 	return ok && i.used() && p.Key == i.Place.Key && (p.ID.IsSealer() || p.ID.IsArchive() || s.Node(p.ID).BootCount == 0)
 }
 
-// Invitation returns the invitation that j may use at the given time, or why there is none.
+// Invitation returns the invitation that j may use at the given time, or why there is none. A node
+// that an open one has admitted, and that has never started, is given one that it has used.
 func (s *State) Invitation(j *wire.Join, unixMilli int64) (*Invitation, error) {
+	if j.Place.Addr != "" {
+		if i := slices.IndexFunc(s.Nodes, func(n *Node) bool { return n != nil && n.Key == j.Key && n.BootCount == 0 }); i >= 0 {
+			return &Invitation{Digest: j.Digest, Place: s.Nodes[i].PeerInfo}, nil
+		}
+	}
 	switch i := s.invitation(j.Digest); {
 	case i < 0 || s.Invitations[i].ExpiresUnixMilli < unixMilli && !s.mayFinish(&s.Invitations[i]):
 		return nil, ErrNoInvitation
 	case s.Invitations[i].used() && s.Invitations[i].Place.Key != j.Key:
 		return nil, fmt.Errorf("the invitation was already used, by %v", s.Invitations[i].Place.ID)
+	case (s.Invitations[i].Machines > 0) != (j.Place.Addr != ""):
+		return nil, errors.New("only an invitation for many machines lets each name its address, and it needs one")
+	case s.Invitations[i].Machines > 0 && s.Invitations[i].Admitted == s.Invitations[i].Machines:
+		return nil, fmt.Errorf("the invitation has admitted its %d machines", s.Invitations[i].Machines)
 	default:
 		return &s.Invitations[i], nil
 	}
@@ -75,8 +90,16 @@ func (s *State) Seat(p wire.Peer) int {
 func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) error {
 	place := invite.Place
 	switch {
+	case invite.Withdraw:
+		l.Invitations = dropping(l.Invitations, func(i Invitation) bool { return i.Digest == invite.Digest && !i.used() })
+		if i := l.invitation(invite.Digest); i >= 0 {
+			return fmt.Errorf("the invitation was already used, by %v", l.Invitations[i].Place.ID)
+		}
+		return nil
 	case l.invitation(invite.Digest) >= 0:
 		return nil
+	case invite.Machines > 0 && place != (wire.PeerInfo{Domain: place.Domain, Site: place.Site}):
+		return errors.New("an invitation for many machines admits only nodes, and names no address")
 	case len(l.Invitations) >= MaxInvitations:
 		return fmt.Errorf("a registry has at most %d invitations that have not expired", MaxInvitations)
 	case place.ID == wire.NewSealer, place.ID == wire.NewArchive:
@@ -99,7 +122,9 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) e
 	if seat := l.Seat(place.ID); seat >= 0 {
 		place.Tenure = l.Sealers[seat].Tenure
 	}
-	l.Invitations = with(l.Invitations, Invitation{Digest: invite.Digest, Place: place, ExpiresUnixMilli: unixMilli + invite.ValidFor.Milliseconds(), By: by})
+	l.Invitations = with(l.Invitations, Invitation{
+		Digest: invite.Digest, Place: place, ExpiresUnixMilli: unixMilli + invite.ValidFor.Milliseconds(), By: by, Machines: invite.Machines,
+	})
 	return nil
 }
 
@@ -162,7 +187,9 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 		return err
 	}
 	place := invitation.Place
-	place.Key = j.Key
+	if place.Key = j.Key; invitation.Machines > 0 {
+		place.Addr, place.URL, place.WriteURL = j.Place.Addr, j.Place.URL, j.Place.WriteURL
+	}
 	if err := l.vacant(place); err != nil {
 		return err
 	}
@@ -187,7 +214,11 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 		return err
 	}
 	l.Invitations = slices.Clone(l.Invitations)
-	l.Invitations[l.invitation(j.Digest)].Place = place
+	if used := &l.Invitations[l.invitation(j.Digest)]; used.Machines > 0 {
+		used.Admitted++
+	} else {
+		used.Place = place
+	}
 	return nil
 }
 

@@ -32,7 +32,7 @@ func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, er
 	}
 	var expected []placement.Location
 	for _, i := range slices.Backward(l.Invitations) {
-		if !i.used() && i.ExpiresUnixMilli >= unixMilli {
+		if !i.used() && i.Machines == 0 && i.ExpiresUnixMilli >= unixMilli {
 			expected = append(expected, placement.LocationOf(i.Place))
 		}
 	}

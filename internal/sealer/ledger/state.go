@@ -72,6 +72,7 @@ type Node struct {
 	BootCount  uint64
 	BootEpoch  uint64   // the newest epoch when Boot was registered
 	MapVersion uint64   // when its address last changed
+	Left       string   // the host from which an operator has moved it, unless it has since moved by itself
 	Holds      []uint32 // the shards that list it among their Holders, ascending
 	Cached     []uint32 // and those that list it as a cache
 }
@@ -83,7 +84,9 @@ func (n *Node) Walk(c *codec.C) {
 	codec.Uint(c, &n.Boot)
 	codec.Uint(c, &n.BootCount)
 	codec.Uint(c, &n.BootEpoch)
-	codec.Uint(c, &n.MapVersion)
+	if codec.Uint(c, &n.MapVersion); release.Six.In(c) {
+		c.String(&n.Left)
+	}
 }
 
 // CurrentBoot names the node's current boot.

@@ -34,7 +34,12 @@ func SameAddress(a, b string) bool {
 }
 
 // SameHost reports whether a and b are one host, however they are spelt.
-func SameHost(a, b string) bool { return a != "" && PlainHost(a) == PlainHost(b) }
+func SameHost(a, b string) bool {
+	if !strings.Contains(a, ":") && !strings.Contains(b, ":") { // A join asks this of every node, several times.
+		return a != "" && strings.ToLower(strings.TrimSuffix(a, ".")) == strings.ToLower(strings.TrimSuffix(b, ".")) //nolint:staticcheck // EqualFold folds more.
+	}
+	return a != "" && PlainHost(a) == PlainHost(b)
+}
 
 // PlainHost returns the one spelling of a host by which SameHost compares it.
 func PlainHost(host string) string {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/daemon"
@@ -87,7 +88,7 @@ func (s suburb) awaitNodes(wanted func(joined []client.Process) bool) {
 	Eventually(s.t, func() error {
 		out, err := s.try(s.workstation, "shardroot --config registry/client.json --json status")
 		var status client.Status
-		if err = errors.Join(err, json.Unmarshal([]byte(out), &status)); err == nil && !wanted(status.Nodes[3:]) {
+		if err = errors.Join(err, json.Unmarshal([]byte(out), &status)); err == nil && (len(status.Nodes) <= 3 || !wanted(status.Nodes[3:])) {
 			err = errors.New(out)
 		}
 		return err
@@ -146,4 +147,35 @@ func TestNodesThatCannotBeDialledGetNoShardAndAreToldWhy(t *testing.T) {
 			t.Errorf("%s cannot be dialled, and has %d shards", m.Name, m.Shards)
 		}
 	}
+}
+
+func TestAVolunteerWhoseAddressChangesIsFollowed(t *testing.T) {
+	t.Parallel()
+	s := newSuburb(t)
+	h := s.newHouse()
+	s.forward(h)
+	s.in(h.sandbox, fmt.Sprintf("shardroot join --no-serve %s %s", h.folder, s.operate("invite --machines 10 --domain volunteers")))
+	s.serve(h.sandbox, h.folder)
+	awaitAt := func(host string) {
+		t.Helper()
+		s.awaitNodes(func(joined []client.Process) bool {
+			return joined[0].URL == "http://"+host+":7400" && joined[0].Up && joined[0].Trouble == "" && joined[0].Primaries > 0
+		})
+		s.writeEverywhere()
+		s.in(h.sandbox, "shardroot ready --timeout 2m "+h.folder)
+	}
+	awaitAt(h.public)
+
+	s.lease(h, "10.2.1.1")
+	s.forward(h)
+	awaitAt("10.2.1.1")
+
+	// An operator who is ahead of the machine is not overruled.
+	s.operate("readdress 10.2.1.1 10.2.1.2")
+	s.awaitNodes(func(joined []client.Process) bool { return joined[0].Trouble == "unreachable" })
+	time.Sleep(3 * time.Second)
+	s.awaitNodes(func(joined []client.Process) bool { return joined[0].URL == "http://10.2.1.2:7400" })
+	s.lease(h, "10.2.1.2")
+	s.forward(h)
+	awaitAt("10.2.1.2")
 }
