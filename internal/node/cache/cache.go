@@ -174,6 +174,7 @@ func (c *Cache) Assign(m *wire.Assignment) {
 // shardFor returns the Shard of a state. Both halves of a split go on from the pages of the whole.
 func (c *Cache) shardFor(state *wire.ShardState) *Shard {
 	s := &Shard{Route: state.Route(), Traffic: new(Traffic), following: &following{staleFences: true}}
+	s.homeList = homesOf(&s.Route)
 	old := c.ShardOf(state.Lo)
 	switch {
 	case old == nil:

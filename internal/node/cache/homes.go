@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type Shard struct {
 	wire.Route
 	*Traffic
 
+	homeList []wire.Peer
 	*following
 }
 
@@ -56,15 +58,27 @@ func (s *Shard) keys() wire.KeyRange { return wire.KeyRange{Lo: s.Lo, Hi: s.Hi} 
 // heads reports whether a state is the newest, sealed or not.
 func (s *Shard) heads(st *state) bool { return st == s.latest || st == s.upcoming }
 
-func (s *Shard) homes() int { return min(maxHomes, len(s.Caches)) }
+func (s *Shard) homes() int { return len(s.homeList) }
 
-// home returns the h'th home, which lies amid the caches of its group.
-func (s *Shard) home(h int) wire.Peer {
-	return s.Caches[(2*(h%s.homes())+1)*len(s.Caches)/(2*s.homes())]
+func (s *Shard) home(h int) wire.Peer { return s.homeList[h%s.homes()] }
+
+// homesOf returns one cache of each group. It goes by their numbers and not their places, since all those move when one
+// cache goes, and a new home has the members send its pages again.
+func homesOf(r *wire.Route) []wire.Peer {
+	homes := make([]wire.Peer, min(maxHomes, len(r.Caches)))
+	rank := func(p wire.Peer) uint64 { return rand.NewPCG(uint64(p), uint64(r.Shard)).Uint64() }
+	for i, p := range r.Caches {
+		if home := &homes[groupAmong(i, len(r.Caches))]; *home == 0 || rank(p) < rank(*home) {
+			*home = p
+		}
+	}
+	return homes
 }
 
+func groupAmong(i, caches int) int { return (2*i + 1) * min(maxHomes, caches) / (2 * caches) }
+
 // groupOf returns the number of the home that passes news on to the i'th cache.
-func (s *Shard) groupOf(i int) int { return (2*i + 1) * s.homes() / (2 * len(s.Caches)) }
+func (s *Shard) groupOf(i int) int { return groupAmong(i, len(s.Caches)) }
 
 // stripOf returns the strip that holds key. There must be fences.
 func (s *Shard) stripOf(key []byte) int { return stripAmong(s.fences, key) }

@@ -86,10 +86,9 @@ func (c *Cache) Computed(shard *shards.Shard, batch *replica.Batch, likelyCut bo
 	if c.told = c.told.with(t); !shard.Leads() || !likelyCut {
 		return
 	}
-	s := Shard{Route: state.Route()}
 	m := &wire.Upcoming{State: wire.StateName{Shard: state.Shard, Seq: t.Seq, Epoch: wire.NoEpoch, Data: t.Data}}
-	for h := range s.homes() {
-		c.env.Send(s.home(h), m)
+	for _, home := range homesOf(new(state.Route())) {
+		c.env.Send(home, m)
 	}
 }
 

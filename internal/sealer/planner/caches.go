@@ -23,7 +23,7 @@ const (
 	// so the shard gets overrunGrowth times the room that those have.
 	overrunGrowth = 48
 	// That takes floodReads a second for each core. Fewer overrun a node only when it has other troubles, as after a power cut.
-	floodReads = 400
+	floodReads = 300
 	// A node's spare share of its machine counts as at least leastSpare.
 	leastSpare = 0.4
 	// The members of hot shards become caches only for a shard that has under fewCaches.

@@ -140,3 +140,17 @@ func TestCachesOutlastAFullStop(t *testing.T) {
 		t.Errorf("nobody reads the shard, and it has %d caches", len(w.Shard(0).Caches))
 	}
 }
+
+func TestAHotShardsReplicaMovesToNoneOfItsCaches(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 1, 200_000, 700, 2500)
+	w.run(6)
+	caches, members := w.Shard(0).Caches, w.Shard(0).Members
+	for _, p := range members {
+		w.drain(p)
+		w.run(4 * settleEpochs)
+	}
+	if s := w.Shard(0); slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return slices.Contains(members, p) || slices.Contains(caches, p) }) {
+		t.Errorf("the members %v became %v, want none of those or of its caches", members, s.Members)
+	}
+}

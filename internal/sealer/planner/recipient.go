@@ -167,6 +167,10 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 		if tight && !from.unwanted() && !s.lastCopy {
 			return false
 		}
+		// So is one of the shard's caches, since the others' keys would move.
+		if tight = tight || slices.Contains(s.Caches, to.ID); tight && !from.unwanted() && !s.lastCopy && !s.misses(from) {
+			return false
+		}
 		// So is one that may be about to go again.
 		if r.longAway(to) && !from.unwanted() && !s.misses(from) {
 			return false
