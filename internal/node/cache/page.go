@@ -7,11 +7,11 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/proving"
 )
 
 // This file holds pages with their values, and makes one from an older one and the records that differ.
@@ -76,9 +76,7 @@ type heldPage struct {
 	tree   page.Tree
 	// starts has the place of each record in the body, or counting on from its end, in extra.
 	starts []uint32
-	// prefixes has the first bytes of each key after the skip that all share. A search among them touches few records.
-	prefixes  []uint32
-	skip      int
+	proving.KeyIndex
 	liveBytes int // of the records in the body and in extra that are still the page's
 	body      *body
 	extra     []byte
@@ -94,53 +92,28 @@ func (p *heldPage) record(i int) record {
 }
 
 // search returns the place of the first record at or after key, which lies in p's range.
-func (p *heldPage) search(key []byte) int {
-	prefix := p.prefixOf(key)
-	return sort.Search(len(p.prefixes), func(i int) bool {
-		return prefix < p.prefixes[i] || prefix == p.prefixes[i] && bytes.Compare(key, p.record(i).key()) <= 0
-	})
-}
+func (p *heldPage) search(key []byte) int { return p.Search(key, p.key) }
 
-func (p *heldPage) prefixOf(key []byte) uint32 {
-	var prefix [4]byte
-	copy(prefix[:], key[min(p.skip, len(key)):])
-	return binary.BigEndian.Uint32(prefix[:])
-}
+func (p *heldPage) key(i int) []byte { return p.record(i).key() }
 
 // setBody gives p all of some ascending records, and no others.
 func (p *heldPage) setBody(records []byte, count int) {
 	p.body, p.extra, p.liveBytes = &body{records: records}, nil, len(records)
-	p.starts, p.prefixes = make([]uint32, 0, count), make([]uint32, 0, count)
+	p.starts, p.Prefixes = make([]uint32, 0, count), make([]uint32, 0, count)
 	for at := 0; at < len(records); at += record(records[at:]).size() {
-		p.starts, p.prefixes = append(p.starts, uint32(at)), append(p.prefixes, p.prefixOf(record(records[at:]).key()))
+		p.starts, p.Prefixes = append(p.starts, uint32(at)), append(p.Prefixes, p.PrefixOf(record(records[at:]).key()))
 	}
 }
 
 // fence returns the key at which cell i starts, or Hi after the last cell.
-func (p *heldPage) fence(i int) []byte {
-	switch {
-	case i == 0:
-		return p.Lo
-	case i >= len(p.starts):
-		return p.Hi
-	}
-	return page.Fence(p.record(i-1).key(), p.record(i).key())
-}
+func (p *heldPage) fence(i int) []byte { return p.Fence(i, p.Lo, p.Hi, p.key) }
 
 // cell returns the cell that holds key, which lies in p's range, with its place.
 func (p *heldPage) cell(key []byte) (int, page.Cell) {
-	if len(p.starts) == 0 {
-		return 0, page.Cell{Lo: p.Lo, Hi: p.Hi}
+	i, cell := p.Cell(key, p.Lo, p.Hi, p.key)
+	if len(p.starts) > 0 {
+		cell.Record = p.record(i).head()
 	}
-	i := min(p.search(key), len(p.starts)-1)
-	cell := page.Cell{Lo: p.fence(i)}
-	if bytes.Compare(key, cell.Lo) < 0 {
-		i--
-		cell.Lo, cell.Hi = p.fence(i), cell.Lo
-	} else {
-		cell.Hi = p.fence(i + 1)
-	}
-	cell.Record = p.record(i).head()
 	return i, cell
 }
 
@@ -200,7 +173,7 @@ func (b *builder) build(shard uint32, sent *wire.ProvenPage, base []*entry) (*he
 	if err := b.parse(sent, len(base) > 0); err != nil {
 		return nil, err
 	}
-	p := &heldPage{shard: shard, slot: sent.Slot, KeyRange: sent.Keys, skip: page.Shared(sent.Keys.Lo, sent.Keys.Hi)}
+	p := &heldPage{shard: shard, slot: sent.Slot, KeyRange: sent.Keys, KeyIndex: proving.KeyIndex{Skip: page.Shared(sent.Keys.Lo, sent.Keys.Hi)}}
 	var old *heldPage
 	switch b.kept = b.kept[:0]; {
 	case len(base) == 0:
@@ -228,7 +201,7 @@ func gather(p *heldPage, base []*entry) *heldPage {
 			}
 		}
 	}
-	old := &heldPage{KeyRange: p.KeyRange, skip: p.skip}
+	old := &heldPage{KeyRange: p.KeyRange, KeyIndex: proving.KeyIndex{Skip: p.Skip}}
 	old.setBody(slices.Clone(records), count)
 	return old
 }
@@ -238,10 +211,10 @@ func (b *builder) edit(p, old *heldPage, edits []byte) {
 	most := len(old.starts) + len(b.sent)
 	p.body, p.liveBytes = old.body, old.liveBytes
 	p.extra = append(make([]byte, 0, len(old.extra)+len(edits)), old.extra...)
-	p.starts, p.prefixes = make([]uint32, 0, most), make([]uint32, 0, most)
+	p.starts, p.Prefixes = make([]uint32, 0, most), make([]uint32, 0, most)
 	next := 0
 	keepUpTo := func(end int) {
-		p.starts, p.prefixes = append(p.starts, old.starts[next:end]...), append(p.prefixes, old.prefixes[next:end]...)
+		p.starts, p.Prefixes = append(p.starts, old.starts[next:end]...), append(p.Prefixes, old.Prefixes[next:end]...)
 		for ; next < end; next++ {
 			b.kept = append(b.kept, next)
 		}
@@ -252,7 +225,7 @@ func (b *builder) edit(p, old *heldPage, edits []byte) {
 			p.liveBytes, next = p.liveBytes-old.record(next).size(), next+1
 		}
 		if r.valueField() != deleted {
-			p.starts, p.prefixes = append(p.starts, uint32(len(p.body.records)+len(p.extra))), append(p.prefixes, p.prefixOf(r.key()))
+			p.starts, p.Prefixes = append(p.starts, uint32(len(p.body.records)+len(p.extra))), append(p.Prefixes, p.PrefixOf(r.key()))
 			p.extra, p.liveBytes, b.kept = append(p.extra, r[:r.size()]...), p.liveBytes+r.size(), append(b.kept, -1)
 		}
 	}
