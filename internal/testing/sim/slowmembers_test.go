@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // referral returns the first node that a refusal names, or zero.
@@ -141,4 +142,17 @@ func TestAPrimaryTellsItsCachesOfOneStateAnEpoch(t *testing.T) {
 	if batches := h.shard().Cut.Seq - computed; batches < 2*epochs || told > epochs+1 {
 		t.Errorf("it told of %d states out of %d, in %d epochs", told, batches, epochs)
 	}
+}
+
+// A cache fetches nothing until it is read, and then each reader waits for the members, who have the whole shard to send.
+func TestTheFirstReadsOfNewCachesKeepTheirLimit(t *testing.T) {
+	const limit = 25 * time.Millisecond
+	h := newHotCluster(t, 16)
+	h.slowMembers(40 * time.Millisecond)
+	h.seals(2)
+	var shown error
+	if took := h.proveAll(h.process(h.shard().Caches[0]), h.epoch()-1, 0, 1); took > limit {
+		shown = fmt.Errorf("two epochs after it was named, a cache took %v for its first read", took)
+	}
+	known.Bug(t, "hot-shard-starts-cold", shown)
 }
