@@ -127,7 +127,7 @@ func (r *round) planCaches() {
 			short = append(short, r.overrunBy(s, capacity))
 		case s.demand() > capacity:
 			short = append(short, shortfall{s, min(surge*s.demand(), maxGrowth*capacity) - capacity})
-		case s.servedEpochs > busyEpochs && lasting > headroom*capacity:
+		case s.servedEpochs > busyEpochs && lasting > headroom*capacity && r.mayGrowMuch(s):
 			short = append(short, shortfall{s, r.easyRoom(s) - capacity})
 		}
 	}
@@ -138,6 +138,11 @@ func (r *round) planCaches() {
 			s.cachesDue = r.state.Epoch + 1
 		}
 	}
+}
+
+// mayGrowMuch reports whether there is room for so many more caches that it is worth moving all the keys.
+func (r *round) mayGrowMuch(s *shard) bool {
+	return headroom*float64(len(s.Caches)) <= float64(min(ledger.MaxCaches, len(r.lightest)))
 }
 
 // noteOverrun remembers that the shard's holders carry less than the policy says,

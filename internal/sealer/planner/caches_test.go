@@ -154,3 +154,24 @@ func TestAHotShardsReplicaMovesToNoneOfItsCaches(t *testing.T) {
 		t.Errorf("the members %v became %v, want none of those or of its caches", members, s.Members)
 	}
 }
+
+func TestBusyMachinesBringNoFewMoreCaches(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 1, 50_000, 700, 2500)
+	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{MachinePercent: 55} }
+	heat := w.heat
+	w.heat = nil
+	w.run(3)
+	w.heat = func(p wire.Peer) []wire.Heat {
+		all := heat(p)
+		for i := range all {
+			all[i].BusyPercent = 80
+		}
+		return all
+	}
+	w.run(2)
+	first := len(w.Shard(0).Caches)
+	if w.run(4 * busyEpochs); first < 2*overrunGrowth || len(w.Shard(0).Caches) != first {
+		t.Errorf("it got %d caches, and then had %d", first, len(w.Shard(0).Caches))
+	}
+}
