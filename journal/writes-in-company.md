@@ -46,6 +46,7 @@ These are from the real nodes. The second column has others' work on the curve t
 | Clocks are read without the runtime's knowledge, and 16 writers stay | Each reading woke the monitor thread, and each burst of pulses grew eight new stacks | Within the noise |
 | **Huge pages are joined again** | See below | 163 to 148, and 144 to 139 |
 | **A round goes route by route, with one fsync** | See below | Fsyncs 14 to 9 at 8,000 writes a second, and 20 to 10 at 18,000. CPU 3% less in both |
+| **A busy node closes 60 ms of work at a time,** and not 20 | Past the peak its speed fell, so its steps shrank, and each write paid for more fsyncs and emptier lanes | The plain shape near its peak: 58.1 to 56.4, and 90.1 to 86.3. In overload, 114 to 94. The median acknowledgement came 25 to 37 ms later, and the p99 18 ms later and 78 sooner |
 
 ### Waiting costs no time
 
@@ -71,7 +72,7 @@ A first touch took 6 ms for each, so joining has 2% of the time, and a page that
 
 | Tried | Result |
 |---|---|
-| [State diffs for backups whose pages fit](../research/aids/state-diffs-everywhere.patch) | The plain shape took 73.6 us against 77.2, and 94.3 against 103.3, with the same acknowledgements. But the third replica then hides no slow attester, and is cold when it must take over at the peak. We kept it warm |
+| [State diffs for backups whose pages fit](../research/aids/state-diffs-everywhere.patch) | The plain shape took 73.6 us against 77.2, and 94.3 against 103.3, with the same acknowledgements. But the third replica then hides no slow attester, and is cold when it must take over at the peak. In overload, without IFMA, it sealed 3,700 a second beside 7,000, since it falls back on the disk just when it has no time. We kept it warm |
 | One thread for Go code whenever no job runs, however busy the node | 134 us against 143, but read p99 7.5 ms against 5.8. At the full size the reads' tail is the limit, and half of the core is idle |
 | Prefetching the read path's code when a node wakes | 4,600 lines took 19 us to fetch and saved 13, of 160. Each round drew at random whether to. So cold instructions are under a tenth of a cold read |
 

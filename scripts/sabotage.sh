@@ -72,8 +72,7 @@ sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
 	internal/node/recovery/attempt.go 'm.setTrust(c, unchecked)' 'm.setTrust(c, checked)'
 
 guard "an unchecked backup's own pages" internal/testing/sim TestAnUncheckedBackup \
-	internal/node/aids/take.go '|| s.Unchecked() ||' '||' \
-	internal/node/aids/take.go ' || s.Unchecked() {' ' {'
+	internal/node/aids/take.go 'return !s.Unchecked() || x.attestsInTime(x.otherBackup(s), s)' 'return true'
 
 guard "leaving unchecked copies uncounted" internal/testing/sim TestAStartTakesWrites \
 	internal/node/lagging/lagging.go 'case s.Whole() &&' 'case s.Ready() &&'

@@ -374,7 +374,7 @@ func TestOnlyAShortRoundTakesShardsWithTheSameBackupsTogether(t *testing.T) {
 
 func TestAShortRoundTakesARouteInOneStepUnlessThatIsLong(t *testing.T) {
 	const shards, writes = 36, 1000 // for ten ticks
-	for routes, want := range map[int]int{6: 6, 1: 8} {
+	for routes, want := range map[int]int{6: 6, 1: 3} {
 		r := NewRounds[int](NewSpeed(interval, 1), gap, 0)
 		r.speed.finishedBytes = 1 << 30
 		r.Sealed(0, 0)
@@ -387,6 +387,25 @@ func TestAShortRoundTakesARouteInOneStepUnlessThatIsLong(t *testing.T) {
 		}
 		if len(steps) != want || r.Taking() {
 			t.Errorf("%d routes were taken in %d steps, want %d", routes, len(steps), want)
+		}
+	}
+}
+
+func TestALongRoundAndAFullWindowCloseSeveralTicksOfWorkAtATime(t *testing.T) {
+	const shards, writes = 200, 4000 // for forty ticks
+	for name, finishedBytes := range map[string]float64{"a long round": 1 << 30, "a full window": 0} {
+		r := NewRounds[int](NewSpeed(interval, 1), gap, 0)
+		r.speed.finishedBytes = finishedBytes
+		r.Sealed(0, 0)
+		for s := range shards {
+			r.Took(s, new(Intake), writes*assumedWriteBytes/shards)
+		}
+		closed := 0
+		for now := time.Duration(0); closed == 0; now += machine.TickInterval {
+			r.Take(now, func(int, bool) { closed++ })
+		}
+		if want := 3 * shards / 40; closed != want {
+			t.Errorf("%s closed %d shards in its first step, want %d", name, closed, want)
 		}
 	}
 }

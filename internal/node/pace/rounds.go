@@ -31,8 +31,8 @@ const (
 	noticeSpread, lastNoticePercent = 35, 55
 )
 
-// routeTicks of work are not yet a burst for a node's link and its readers.
-const routeTicks = 3
+// stepTime of work fills the jobs, and shares an fsync and messages. More would only queue ahead of reads.
+const stepTime = 3 * machine.TickInterval
 
 // manyWrites in a beat take the cores far longer than the fixed work of its epochs does.
 const manyWrites = 2000
@@ -83,6 +83,7 @@ type Rounds[S any] struct {
 	// The round takes the first shards of the queue.
 	shards, taken   int
 	startAt, spread time.Duration
+	step, stepAt    time.Duration // how much work it takes at a time, and when it does so next
 	early, ended    bool
 	rests           bool // the last round took all that came in its gap, and soon
 }
@@ -218,8 +219,10 @@ func (r *Rounds[S]) Idle() bool { return len(r.queue) == 0 && !r.parts }
 
 // Due returns when Take will have something to do.
 func (r *Rounds[S]) Due() time.Duration {
-	if r.Taking() || r.fillsWindow() {
+	if r.fillsWindow() {
 		return 0
+	} else if r.Taking() {
+		return min(r.stepAt, r.phaseEnd())
 	}
 	return r.phaseEnd()
 }
@@ -236,27 +239,41 @@ func (r *Rounds[S]) Take(now time.Duration, turn func(shard S, inRound bool)) {
 	if now >= r.phaseEnd() {
 		r.nextPhase(now)
 	}
-	end := r.shards
-	if passed := now - r.startAt + machine.TickInterval; passed < r.spread {
-		end = r.withRoute(int(time.Duration(end) * passed / r.spread))
+	if now >= r.stepAt && r.Taking() {
+		end := r.shards
+		if passed := now - r.startAt + r.step; passed < r.spread {
+			end = r.withRoute(int(time.Duration(end) * passed / r.spread))
+		}
+		for r.stepAt = now + r.step - machine.TickInterval/2; r.taken < end; {
+			turn(r.pop(), true)
+		}
 	}
-	for r.taken < end {
-		turn(r.pop(), true)
-	}
-	// Two ticks' work at a time fills the jobs, and shares an fsync and messages. More would only queue ahead of reads.
-	for left := r.openBytes - r.speed.bytesIn(2*machine.TickInterval); r.fillsWindow() && r.openBytes > left && len(r.queue) > 0; {
-		r.early = r.early || r.taken == r.shards
-		turn(r.pop(), false)
+	if r.fillsWindow() {
+		for left := r.openBytes - r.speed.bytesIn(stepTime); r.openBytes > left && len(r.queue) > 0; {
+			r.early = r.early || r.taken == r.shards
+			turn(r.pop(), false)
+		}
 	}
 }
 
+// sortByRoute returns how many routes there are, or one if there is none.
+func (r *Rounds[S]) sortByRoute() (routes int) {
+	slices.SortStableFunc(r.queue, func(a, b waiting[S]) int { return cmp.Compare(a.Route, b.Route) })
+	for i := range r.queue {
+		if i == 0 || r.queue[i].Route != r.queue[i-1].Route {
+			routes++
+		}
+	}
+	return max(1, routes)
+}
+
 // withRoute returns how many shards the round is to have taken, if it is due to have taken so many. The rest of
-// the last one's route goes along, unless that is more than routeTicks ahead.
+// the last one's route goes along, unless that is more than a step ahead.
 func (r *Rounds[S]) withRoute(due int) int {
 	if due <= r.taken || !r.Roomy() {
 		return due
 	}
-	route, most := r.queue[due-r.taken-1].Route, due+int(time.Duration(r.shards)*routeTicks*machine.TickInterval/r.spread)
+	route, most := r.queue[due-r.taken-1].Route, due+int(time.Duration(r.shards)*stepTime/r.spread)
 	for end := due; end <= most; end++ {
 		if end == r.shards || r.queue[end-r.taken].Route != route {
 			return end
@@ -281,8 +298,8 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 		}
 		r.rests, r.early, r.ended = !r.early && work < r.percent(lastPercent-firstPercent), false, false
 		// Each backup then gets one message, and not one in every tick. In a long round that would be a burst for it.
-		if r.spread > 0 && r.Roomy() {
-			slices.SortStableFunc(r.queue, func(a, b waiting[S]) int { return cmp.Compare(a.Route, b.Route) })
+		if r.step = stepTime; r.spread > 0 && r.Roomy() {
+			r.step = min(stepTime, max(machine.TickInterval, r.spread/time.Duration(2*r.sortByRoute())))
 		}
 	case Closing:
 		r.phase = Midway
