@@ -90,12 +90,15 @@ func (h *Home) Notify() {
 			wanted = append(append(wanted, n.Holds...), n.Cached...)
 		}
 		openings := e.Open(h.env, wanted)
-		h.env.Parallel(len(nodes), func(i int) {
-			out[i] = h.notice(e, nodes[i], openings)
-			out[i].RevokedFrom, out[i].Revoked = revocations[i], e.State.Revoked[revocations[i]:]
-		})
 		groups := slices.Collect(slices.Chunk(out, wire.NoticesPerSignature))
-		h.env.Parallel(len(groups), func(i int) { wire.SignNotices(h.config.Origin, h.config.Signer, groups[i]) })
+		h.env.Parallel(len(groups), func(g int) {
+			for k := range groups[g] {
+				i := g*wire.NoticesPerSignature + k
+				out[i] = h.notice(e, nodes[i], openings)
+				out[i].RevokedFrom, out[i].Revoked = revocations[i], e.State.Revoked[revocations[i]:]
+			}
+			wire.SignNotices(h.config.Origin, h.config.Signer, groups[g])
+		})
 	}, func() {
 		h.notifying = false
 		h.Notify() // The next are made while these are sent.
