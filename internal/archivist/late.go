@@ -221,9 +221,21 @@ type probe struct {
 	tables sync.Map // by epoch
 }
 
+// table asks once for each epoch. The other callers wait on a channel, since a wait for a mutex would stop a simulation's clock.
 func (p *probe) table(epoch uint64) (*sealed, error) {
-	get, _ := p.tables.LoadOrStore(epoch, sync.OnceValues(func() (*sealed, error) { return p.toldAt(epoch, p.keys) }))
-	return get.(func() (*sealed, error))()
+	type told struct {
+		*sealed
+		err  error
+		done chan struct{}
+	}
+	stored, asked := p.tables.LoadOrStore(epoch, &told{done: make(chan struct{})})
+	t := stored.(*told)
+	if !asked {
+		t.sealed, t.err = p.toldAt(epoch, p.keys)
+		close(t.done)
+	}
+	<-t.done
+	return t.sealed, t.err
 }
 
 // ask returns nil if somebody gives a page list for each shard of some keys at an epoch.
