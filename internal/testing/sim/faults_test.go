@@ -404,11 +404,11 @@ func twin(c *cluster, p *process) func() {
 	return c.endTwin
 }
 
-// answerForEmptiedKeepers plays the operator until stop is called. If the sealers of a registry with three nodes ask for
-// the word that their disks are the newest, it restarts one with the emptied node named as lost. It answers only for
-// a node whose disk a fault has harmed, and never in a larger registry, so that any other wait fails the test.
+// answerForEmptiedKeepers plays the operator until stop is called. If the sealers of a registry with three nodes, beside
+// drained ones, ask for the word that their disks are the newest, it restarts one with the emptied node named as lost. It answers
+// only for a node whose disk a fault has harmed, and never in a larger registry, so that any other wait fails the test.
 func (c *cluster) answerForEmptiedKeepers() (stop func()) {
-	lost, stopped := c.lost, len(c.nodes) > 3
+	lost, stopped := c.lost, len(c.nodes)-c.drained > 3
 	var look func()
 	look = func() {
 		if stopped {

@@ -25,6 +25,8 @@ type model struct {
 	// current has the shards of the newest epoch, with the grants made since.
 	current []*ledger.Shard
 	mapSeen uint64
+	// drained counts the nodes that are drained and empty in the newest epoch, and so need not be keepers.
+	drained int
 	// histories are those of the newest epoch, and versions counts what they have made.
 	histories wire.Histories
 	versions  int
@@ -183,6 +185,9 @@ func (c *cluster) seal(s *ledger.State) {
 	last := c.epochs[c.epoch()]
 	e := &sealedEpoch{s.Header(), shardsOf(s), maps.Clone(last.records), c.TrueTime(), c.Now()}
 	c.checkDate(last, e)
+	c.drained = len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n *ledger.Node) bool {
+		return n == nil || n.Standing != ledger.Draining || len(n.Holds) > 0
+	}))
 	cuts := &sealing{sealedEpoch: e, plain: map[string]bool{}}
 	for _, old := range c.current {
 		if now := s.Shard(old.Shard); now.Cut != old.Cut {

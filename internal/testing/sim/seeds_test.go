@@ -21,11 +21,12 @@ import (
 var (
 	seeds     = flag.Uint64("seeds", 16, "how many seeds to run")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	offbeats  = flag.Bool("offbeats", false, "give every random layout the usual beats, which have offbeats between them")
 )
 
 func randomLayout(seed uint64) layout {
 	r := rand.New(rand.NewPCG(seed, 0))
-	return layout{
+	l := layout{
 		sealers:     []int{3, 3, 3, 5}[r.IntN(4)],
 		nodes:       3 + r.IntN(3),
 		shards:      1 + r.IntN(3),
@@ -38,6 +39,10 @@ func randomLayout(seed uint64) layout {
 			SplitWrites: []int{0, 8}[r.IntN(2)], MirrorReads: r.IntN(2), ReplaceAfter: time.Duration(r.IntN(3)) * time.Second,
 		},
 	}
+	if *offbeats {
+		return usualEpochs(l)
+	}
+	return l
 }
 
 func newPlanner(c *cluster) sealer.Planner { return planner.New(c.genesis.Settings, c.shape()) }
