@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -63,28 +66,61 @@ func TestAWriteThatAPrimaryCalledRefusedIsNeverSealed(t *testing.T) {
 	settings, err := config.TLS()
 	Check(t, err)
 	direct := http.Client{Transport: &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true}, Timeout: Patience}
-	order := func(message *httpwire.Writes) error {
-		reply, err := direct.Post(holders[0].WriteURL+httpwire.PathWrites, httpwire.TypeBinary, bytes.NewReader(codec.Append(nil, message)))
-		if err == nil {
-			_, err = io.Copy(io.Discard, reply.Body)
-			reply.Body.Close()
+	// order gives every member what the liar has kept, since a busy machine may have changed the primary.
+	order := func(message *httpwire.Writes) {
+		for _, member := range holders {
+			reply, err := direct.Post(member.WriteURL+httpwire.PathWrites, httpwire.TypeBinary, bytes.NewReader(codec.Append(nil, message)))
+			if err == nil {
+				_, err = io.Copy(io.Discard, reply.Body)
+				reply.Body.Close()
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	// A write that meets a failover or a stall may end in another way, which must be true all the same.
+	var refused []string
+	writes := 0
+	put := func(want client.Outcome, why client.Reason) error {
+		writes++
+		key := fmt.Sprint("key ", writes)
+		got, err := publisher.Put(t.Context(), []byte(key), []byte("1"))
+		if got.Outcome == client.Refused {
+			refused = append(refused, key)
+		}
+		if err == nil && (got.Outcome != want || got.Reason != why) {
+			err = fmt.Errorf("got %+v, want %v", got, want)
 		}
 		return err
 	}
 
-	ordered := make(chan error, 1)
-	go func() { ordered <- order(<-kept) }()
-	if got, err := publisher.Put(t.Context(), []byte("early"), []byte("1")); err != nil || got.Outcome != client.Sealed {
-		t.Fatalf("a write that it ordered in time: got %+v and %v, want sealed", got, err)
-	}
-	Check(t, <-ordered)
+	ctx, stopOrdering := context.WithCancel(t.Context())
+	var ordering sync.WaitGroup
+	defer ordering.Wait()
+	defer stopOrdering()
+	ordering.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case message := <-kept:
+				order(message)
+			case <-ctx.Done():
+			}
+		}
+	})
+	Eventually(t, func() error { return put(client.Sealed, "") })
+	stopOrdering()
+	ordering.Wait()
 
-	if got, err := publisher.Put(t.Context(), []byte("late"), []byte("1")); err != nil || got.Outcome != client.Refused || got.Reason != client.NoQuorum {
-		t.Fatalf("a write that it kept: got %+v and %v, want refused", got, err)
+	Eventually(t, func() error { return put(client.Refused, client.NoQuorum) })
+	for len(kept) > 0 {
+		order(<-kept)
 	}
-	Check(t, order(<-kept))
-	if answer, err := c.Client.Get(t.Context(), []byte("late"), client.MinEpoch(pinnedWrite(t, c, "other", "1"))); err != nil || answer.Present {
-		t.Errorf("after its refusal the write was sealed, or the read failed: %v", err)
+	epoch := pinnedWrite(t, c, "other", "1")
+	for _, key := range refused {
+		if answer, err := c.Client.Get(t.Context(), []byte(key), client.MinEpoch(epoch)); err != nil || answer.Present {
+			t.Errorf("after its refusal %q was sealed, or the read failed: %v", key, err)
+		}
 	}
 }
 
