@@ -123,6 +123,35 @@ These questions were written before the machines started.
 2. On those, where does a late read wait, and how long does a power cut last?
 3. What breaks with 10,000 real processes, which one machine cannot hold?
 
+The quarter had 55,300 offered writes a second, and the whole 50,000 hot reads, which is four times the full size's share for each node. Both builds ran on the same machines and disks, once each, while the 10,000 nodes ran on the same hosts.
+
+| | `edb96378`, with traces of reads | `2a6d4ef6` |
+|---|---|---|
+| Preloading: half, 90% and the last of the machines | 613, 645, 665 s | |
+| The notice has come, the same | 38, 60, 94 ms after the seal | 40, 68, 94 ms |
+| Computing, sending, disk, stolen, idle | 22, 27, 1, 11, 40% | 21, 28, 1, 10, 40% |
+| CPU for each write, in the nodes | 326 us | 324 us |
+| Late writes and reads, in the minute after the first 10 s | 0.03% and 1.1% | 0.01% and 6.2%; several stretches of 10 s had under 1% |
+| A hot shard | 96% of its reads refused, with no end | 10% refused and 72% late; 11% of other writes late, for the minute that it lasted |
+| A power cut everywhere, under both loads | | **Not back in 190 s.** At 63 s, 1,267 of 1,969 shards had no quorum |
+
+1. The collapse of caches showed again, and [its fix](caches.md) ended it but did not keep the limits. The machines were then 72% busy, with 16% stolen.
+2. Most late reads had waited for a node to learn of a root that the client had seen, or on a load machine that had lost its cores. After the cut, each read that a starting node refused went on to the seeds, which then had no time for their own checks.
+
+**10,080 nodes** ran on 112 machines of two cores, with five sealers of four, twelve load machines and 4 million records.
+
+| | Result |
+|---|---|
+| All nodes restart at once, with no load | Every shard had three copies after 28 s |
+| An idle node | 2.8 ms a second in its process, and as much again in the kernel and the tunnels |
+| 40,000 writes a second, on `ea8a196b` | **Collapse:** 13,000 sealed a second, 98% late, and the machines were full |
+| 10,000 a second, on `2a6d4ef6` | 24% of writes and 65% of reads late, and worse each second. The machines were 73% busy, with 10% stolen |
+
+3. A fifth of those nodes' profile was one gauge reading the settings of every process on its machine, so its cost grew with the square of their number. We made no fault under load, since no load was within the limits.
+
+No finished round had a wrong answer. The last rounds of the quarter's main load and of the 10,000 nodes had not been judged when the machines were given back.
+We lost ten minutes of 400 cores to our own scripts: a sealer fetched 4,900 small files one at a time, and the profiler's ports fell among those of 90 nodes.
+
 ## The full size again
 
 These questions were written before the machines started.
