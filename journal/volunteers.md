@@ -52,11 +52,12 @@ A name that cannot be resolved [stops nothing](bugs/dns-outage-stops-failover.md
 ## A disk budget
 
 `--disk` makes a node report the lesser of its budget's room and its volume's, so the rules for a full disk apply: it
-gets no more shards, and at last refuses writes. Two things were missing.
+gets no more shards, and at last refuses writes. Three things were missing.
 
 - A short node kept its replicas and only stopped growing by refusing. It now gives some away first.
 - The folder's size is read in the background, and the rest between readings was a multiple of the last one's wall time. On a
-  busy machine that was so long that a node reached 376 MiB of its 256. The rest now goes by the number of files, and in the same test it reached 177.
+  busy machine that was so long that a node reached 376 MiB of its 256. The rest now goes by the number of files, and writes count at once.
+- Even so it reached 269 MiB in two runs of eight, since it still stores what it has accepted. On a real disk those writes fail and wait, and now they do here.
 
 ## Left
 

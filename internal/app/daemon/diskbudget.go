@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,18 +18,24 @@ const MinDiskBytes = 256 << 20
 // A folder is measured again after minMeasureRest, and restPerFile for each of its files.
 const minMeasureRest, restPerFile = 200 * time.Millisecond, 500 * time.Microsecond
 
-// blockBytes is the unit in which the kernel counts both a file's room and a process's writes.
+// blockBytes is the unit in which the kernel counts a file's room.
 const blockBytes = 512
 
-// A budgetedDisk says that it is no larger than a budget for one folder. So a node keeps to that as it does to a small disk.
+// uncountedBytes of a budget are left for folders, and for the ends of files' last blocks.
+const uncountedBytes = 2 << 20
+
+// A budgetedDisk acts as if it were no larger than a budget for one folder. So a node keeps to that as it does to a small disk.
 type budgetedDisk struct {
 	vfs.FS
 	dir         string
 	budgetBytes int64
 
-	// baseBytes is what the folder took when it was last measured, less what the process had written by then.
-	baseBytes atomic.Int64
+	// begunBytes and endedBytes count all writes. baseBytes is what the folder took when it was last measured, less those that had ended by then.
+	begunBytes, endedBytes, baseBytes atomic.Int64
+	// binding says that the folder has been within the budget. One that began above it must write in order to shrink.
+	binding   atomic.Bool
 	measuring atomic.Bool // or resting after that
+	walking   sync.Mutex
 }
 
 // withBudget returns disk itself if the budget is zero.
@@ -44,31 +51,60 @@ func withBudget(disk vfs.FS, dir string, budgetBytes int64) vfs.FS {
 func (d *budgetedDisk) Unwrap() vfs.FS { return d.FS }
 
 func (d *budgetedDisk) measure() (files int) {
-	written := writtenBytes()
+	d.walking.Lock()
+	defer d.walking.Unlock()
+	ended := d.endedBytes.Load()
 	bytes, files := bytesUnder(d.dir, true)
-	d.baseBytes.Store(bytes - written)
+	if d.baseBytes.Store(bytes - ended); bytes < d.budgetBytes/4*3 {
+		d.binding.Store(true)
+	}
 	return files
 }
 
-func writtenBytes() int64 {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for wrong arguments.
-	return usage.Oublock * blockBytes
+// usedBytes goes by the last measurement and what has been written since, so that its callers wait for none.
+func (d *budgetedDisk) usedBytes() int64 {
+	return d.baseBytes.Load() + d.begunBytes.Load() + uncountedBytes
 }
 
-// GetDiskUsage goes by the last measurement and what has been written since, so that its callers wait for none.
 func (d *budgetedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if d.measuring.CompareAndSwap(false, true) {
 		go func() {
 			time.AfterFunc(minMeasureRest+time.Duration(d.measure())*restPerFile, func() { d.measuring.Store(false) })
 		}()
 	}
-	used := d.baseBytes.Load() + writtenBytes()
+	used := d.usedBytes()
 	budget := vfs.DiskUsage{TotalBytes: uint64(d.budgetBytes), UsedBytes: uint64(used), AvailBytes: uint64(max(0, d.budgetBytes-used))}
 	if usage, err := d.FS.GetDiskUsage(path); err == nil && usage.AvailBytes < budget.AvailBytes {
 		return usage, nil
 	}
 	return budget, nil
+}
+
+func (d *budgetedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return budgetedFile{f, d, name}, nil
+}
+
+type budgetedFile struct {
+	vfs.File
+	disk *budgetedDisk
+	name string
+}
+
+// Write fails as on a full disk. A node stops taking batches well before that, but it may have accepted more than there is room for.
+func (f budgetedFile) Write(p []byte) (int, error) {
+	d := f.disk
+	d.begunBytes.Add(int64(len(p)))
+	defer d.endedBytes.Add(int64(len(p)))
+	if d.usedBytes() > d.budgetBytes && d.binding.Load() {
+		if d.measure(); d.usedBytes() > d.budgetBytes {
+			return 0, &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
+		}
+	}
+	return f.File.Write(p)
 }
 
 // bytesUnder returns the room that a folder takes. With follow, its entries may be links to folders on other volumes.

@@ -22,6 +22,15 @@ func TestANodeKeepsToItsDiskAndStopsNoWrite(t *testing.T) {
 	Run(t, "", "join", dir, c.invite(t), "--disk", "1MiB").want(t, exitUsage, "at least 256 MiB")
 	Spawn(t, "join", dir, c.invite(t), "--disk", "256MiB", "--memory", "256MiB")
 	c.awaitStatus(t, func(s *client.Status) bool { return len(s.Nodes) == 4 && s.Nodes[3].Primaries > 0 })
+	walk := func() (bytes int64) {
+		_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, _ error) error { // Files come and go.
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+			return nil
+		})
+		return bytes
+	}
 	var mostBytes int64
 	for round := range rounds {
 		writes := make([]client.Write, records)
@@ -31,14 +40,8 @@ func TestANodeKeepsToItsDiskAndStopsNoWrite(t *testing.T) {
 			rand.Read(writes[i].Value)
 		}
 		sealAll(t, c.Client, writes)
-		var bytes int64
-		_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, _ error) error { // Files come and go.
-			if info, err := entry.Info(); err == nil {
-				bytes += info.Size()
-			}
-			return nil
-		})
-		mostBytes = max(mostBytes, bytes)
+		// A walk may count both a file and the one that has since taken its room.
+		mostBytes = max(mostBytes, min(walk(), walk(), walk()))
 	}
 	if t.Logf("the newcomer took up to %d MiB", mostBytes>>20); mostBytes > budgetBytes {
 		t.Error("that is over its budget")
