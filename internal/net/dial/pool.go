@@ -14,6 +14,9 @@ const (
 	maxLooks, idleSample = 64, 4
 )
 
+// PlainHandicap is how much longer idle a connection without TLS should say that it is. A new one costs a twelfth, and one round trip of three.
+const PlainHandicap = 30 * time.Second
+
 // A Kept is a connection that its owner keeps for later requests. Its methods are called with none of the pool's locks held.
 type Kept interface {
 	// IdleSince returns when it was last used, by any one clock, and false if it is in use.

@@ -1,6 +1,7 @@
 package dial
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -47,5 +48,28 @@ func TestOnlyConnectionsInUseTakeAPoolPastItsBound(t *testing.T) {
 	}
 	if len(p.kept)+len(p.places) != 0 {
 		t.Errorf("an empty pool counts %d and %d", len(p.kept), len(p.places))
+	}
+}
+
+// A client of 8,192 primaries has 20,000 files, and sends 2,000 reads and as many writes a second.
+func TestAFullPoolSparesItsWritesMostHandshakes(t *testing.T) {
+	const primaries, requests, gap = 8192, 400_000, time.Second / 4000
+	missedWrites := func(handicap time.Duration) (percent float64) {
+		p, conns := NewPool(15_000), make([]*keptConn, 2*primaries)
+		for i := range requests {
+			n := rand.N(len(conns))
+			if conns[n] == nil || conns[n].closed {
+				conns[n] = new(keptConn)
+				if p.Add(conns[n]); n < primaries && i >= requests/2 {
+					percent += 100.0 / (requests / 4)
+				}
+			}
+			conns[n].usedAt = time.Duration(i)*gap - time.Duration(n/primaries)*handicap
+		}
+		return percent
+	}
+	with, without := missedWrites(PlainHandicap), missedWrites(0)
+	if t.Logf("%.1f%% of the writes needed a handshake, and %.1f%% without the handicap", with, without); with > without/3 {
+		t.Fail()
 	}
 }

@@ -32,8 +32,11 @@ func (c *hostConn) close() {
 
 // IdleSince implements dial.Kept.
 func (c *hostConn) IdleSince() (time.Duration, bool) {
-	since := c.idleSince.Load()
-	return time.Duration(since), since != 0
+	since := time.Duration(c.idleSince.Load())
+	if since != 0 && c.host.tls == nil {
+		return since - dial.PlainHandicap, true
+	}
+	return since, since != 0
 }
 
 // CloseIfIdle implements dial.Kept.
