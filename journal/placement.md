@@ -45,7 +45,7 @@ about 2, 3, 7 and 29 s. Any of them is short beside the five minutes before a de
 
 ## The choice
 
-Six groups a machine. It makes a loss of quorum three times rarer than six groups a node at the same number of
+Six groups a machine, which [in a crowd are spread over its nodes](ten-thousand-nodes.md#three-nodes-share-all-their-shards). It makes a loss of quorum three times rarer than six groups a node at the same number of
 peers, and halves the chance that 5% of the machines take every replica of a shard. Fixed triples are safer
 still, but a dead machine's primaries all land on two others, half as much load again for each against a twelfth,
 and machines would have to come in threes.

@@ -99,6 +99,8 @@ A large node shares each of these among hundreds of writes. A small one cannot, 
 
 ## What is left
 
+[The next entry](ten-thousand-nodes.md) goes on from here.
+
 - With a seal each second, 30,000 nodes cost the sealers about two cores before any socket, and each still reports its health after every notice. No run has had that many.
 - An overloaded machine makes its nodes' peers look late, which wakes them all and adds to the load.
 - A light shard closes a batch each second. A round every 1.3 s, off the seals' grid, should save a quarter of them, and was not tried.

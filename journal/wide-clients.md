@@ -77,6 +77,6 @@ So a client's connections share one pool. Beyond 20,000, or three quarters of th
 
 An idle connection for reads now has no buffer, which took the heap from 18.2 to 14.8 KiB a node. The stacks measured 11.6 KiB against 9.6, for a reason that we did not find. A goroutine for each frame took them to 8.4, which is not worth its two switches.
 The rest is TLS. The map of 30,000 nodes takes 48 MiB, so a client of the full registry should hold about 260 MiB and as much garbage. That is an estimate: no client has been run against thousands of nodes since.
-A change of that map took 51 ms and 19 MB of garbage. One that names no node now shares the list of nodes, and takes 21 ms and 4.5 MB.
+A change of that map took 51 ms and 19 MB of garbage. One that names no node now shares the list of nodes, and took 21 ms and 4.5 MB. [Since then](ten-thousand-nodes.md#clients) it takes 0.9 ms.
 
 The TypeScript client has no such bound.
