@@ -3,3 +3,90 @@
 ## The problem
 
 At the full size, with 246 one-core nodes that were 40% idle, 17% of the reads took over 25 ms. [That run](where-the-time-goes.md#after-them) did not find the cause.
+We expected it in the nodes: a read behind a batch, a collection, or an fsync. **It was in the client and on the load machines.**
+
+[research/late-reads](../research/late-reads) has the tools. An overlay logs each step of each read, in the client and in the node, and scripts add up the steps of the slow ones.
+
+## Where the 17% came from
+
+**About eleven points were the load machines' own stolen time.** These are medians over stretches of 2 s, for each of that run's eight load machines.
+
+| Stolen from the load machine, % | 3 | 3 | 8 | 12 | 14 | 15 | 24 | 31 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Late reads, % | 4.7 | 5.5 | 5.6 | 8.2 | 8.8 | 13.6 | 20 | 57 |
+| The median read, ms | 4.1 | 3.9 | 4.8 | 7.3 | 6.7 | 8.3 | 12.5 | 30 |
+
+No server can mend that. `bench` now reports how late it began its own reads, but that shows only a part of it: on a machine with 23% stolen, 0.04% were begun late.
+Most of the time goes where a reply has to wake a core, so judge a load machine by its stolen time and its median.
+
+**About four were a wait for the epoch.** Reads of older epochs, which cost more, had a p99 of 60 ms where those of the latest had 130. Only the latter wait for anything.
+Once `Root` has returned an epoch, no read of that client may be older, and `bench` follows the roots. The nodes' logs had the epoch readable from 0.2 to 0.6 s after its seal.
+The five sealers sent their notices up to 0.25 s apart, and a node then needed 46 ms in the median and 253 at p99. A follower hears of the epoch from one node, and its reads wait for all the later ones.
+
+We replayed those times, with a follower that asks a random node.
+
+| A follower gets the root | Late reads, % | The root is later by, ms |
+|---|--:|--:|
+| At once | 4.0 | 0 |
+| When the node's own slowest of 16 epochs would have come | 0.86 | 210 |
+| The same, of 32 | 0.57 | 272 |
+| When 97% of all nodes had the last eight, which the sealers would have to gather | 0.20 | 260 |
+| 0.6 s after the seal | 0.15 | 257 |
+
+All of these forecast, and all delay every follower, though most never read meanwhile. The [head start](tails.md#reads-waited-for-the-slowest-node) that we once dropped was one of them.
+Two other ways out were no fix. The client could stop promising that reads are as new as its root, or `bench` could follow the roots with a second client.
+
+**A client that reads needs no forecast, since every answer names its epoch.** `Root` now keeps a new root back until no answer has been of the epoch before for 40 ms, and for 0.5 s at most.
+One call waits in place of hundreds. A client that is not reading does not wait, and no message has changed. The TypeScript client is as it was.
+
+On 60 such nodes, with that change alone in the client, roots were held for 94 to 113 ms in the median. Waits for the epoch made at most 0.03% of the reads late.
+
+| From 20 to 68 s of that run | | | | |
+|---|--:|--:|--:|--:|
+| Stolen from the load machine, % | 1 | 8 | 17 | 23 |
+| **Late reads, %** | **0.28** | **0.38** | 2.07 | 1.07 |
+| Of which the load machine heard nobody | 0.00 | 0.03 | 0.79 | 0.24 |
+| A slow node, and no hedge in time | 0.11 | 0.21 | 1.12 | 0.70 |
+| A slow node, and a slow hedge | 0.15 | 0.12 | 0.09 | 0.09 |
+
+That is a quarter of the nodes, whose notices are closer together, and we have no run of that size without the change.
+
+## What a read waits for in a node
+
+These are from the same run, in ms from when the node took the request until it had the proof. They include what the host stole.
+
+| | Share of their kind | Median | p90 | p99 |
+|---|--:|--:|--:|--:|
+| The latest epoch, from memory | 55% | 0.1 | 0.4 | 3.2 |
+| The same, with the disk | 45% | 0.6 | 2.5 | 12.5 |
+| An older epoch, with the disk | 94% | 0.7 | 3.2 | 23 |
+| A hedge at a backup, with the disk | 88% | 1.2 | 7.1 | 33 |
+
+On cores of their own, three nodes at four times that load took 0.3 ms in the median from a request's sending to its proof, 1.0 at p90 and 5.4 at p99.
+The kernel's switches showed no read behind a batch or an fsync. Those that waited 5 to 10 ms for the core met a collection, whose threads do not yield. That is about 1.5% of a node's time, and no such read was late.
+
+The first 8 s of a load have 2 to 6% late on any load machine. The nodes are then slower at everything, and connections are being made.
+
+## Hedges
+
+A read asked a second holder after three times the usual latency. Where that is 6 ms, the second answer came too late. We replayed three load machines' logs under other rules.
+A hedge takes what the next request to another node took, and a backup's extra time. The figures are late reads in percent, over the first 68 s, with the hedged ones in brackets.
+
+| Rule | 1% stolen | 8% | 17% |
+|---|---|---|---|
+| No hedges | 1.55 | 1.66 | 2.89 |
+| As it was: three times the usual, for one read in 20 | 0.60 (3.2) | 0.85 (2.9) | 2.26 (2.6) |
+| For one in 10 | 0.54 (3.4) | 0.84 (3.0) | 2.26 (2.7) |
+| 5 ms after the usual, for one in 20 | 0.57 (3.4) | 0.70 (3.5) | 2.00 (3.6) |
+| **Both** | **0.41** (4.0) | **0.53** (4.1) | **1.84** (4.2) |
+| Both, and from 8 ms in place of 10 | 0.35 (4.8) | 0.51 (4.7) | 1.83 (4.6) |
+| Both, and also if the node is answering others | 0.34 (4.5) | 0.46 (4.6) | 1.77 (4.8) |
+
+Both hold only while the usual latency is under 10 ms. Above that the cause is load, and hedges would add to it. The last row was left out for that reason too.
+
+Reads of older epochs and short ranges hedged after 200 ms, which is twice their limit. Their p99 was 60 to 100 ms, and the few hedges that they made took 7 to 12. They now wait for 50 ms.
+
+**One stall closed a node's window.** Each reply that took over 50 ms took one request off the window, so a single stall left three requests to carry its backlog. On two full cores, half of the late reads' time went by in
+the client's queue. The window is now halved once for each slow round trip. Two pairs of runs could not show what that gains: 3.3 and 3.1% were late before, and 0.03 and 12% after, on a machine whose speed moved by a third.
+
+We had also meant to make the client forgive nodes for its own stalls. The logs showed no need: it hedged less on the machines that lost most.
