@@ -291,11 +291,12 @@ func (r *read) subject(key []byte) *asking.Subject {
 func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *Answer) {
 	c := r.client
 	t := c.router.Table()
-	divided := false
+	divided, shared := false, false
 	if t != nil {
 		route := t.Find(key)
 		// A cache that is late with an epoch answers the other reads from the one before.
 		divided, batched = route.Divided(), batched && (r.epoch.Set || !route.AheadOfCache(key))
+		shared = route.Shared()
 	}
 	r.raiseFloor(c.router.FloorOf(key))
 	// The caller may reuse its key. It may change the answer's too, while a hedged request outlives the read.
@@ -318,7 +319,7 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 			}
 			return nil
 		})
-	switch {
+	switch a.FirstIsCheapest = !shared; {
 	case r.epoch.Set:
 		a.Pace = c.asker.OldKeyPace
 	case divided:

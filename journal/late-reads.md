@@ -90,3 +90,22 @@ Reads of older epochs and short ranges hedged after 200 ms, which is twice their
 the client's queue. The window is now halved once for each slow round trip. Two pairs of runs could not show what that gains: 3.3 and 3.1% were late before, and 0.03 and 12% after, on a machine whose speed moved by a third.
 
 We had also meant to make the client forgive nodes for its own stalls. The logs showed no need: it hedged less on the machines that lost most.
+
+## Past the peak, readers made the overload
+
+A tenth past its peak, the plain shape sealed 42,700 a second where it had sealed 60,500, and most reads were refused. A profile showed reads at 45% of the CPU in place of 27, and the difference was leaves and terms that backups made.
+A node that was behind with its writes held its reads back. Clients took them to the backups, where each costs up to ten times as much. Those then passed their share of the cores, and refused their own shards' readers, who went to backups too.
+
+Three nodes had two cores without AVX-512, and were offered 24,000 writes and 6,000 reads a second for 16 s. They could seal about 21,000. The clients took turns on one cluster, whose machine's speed moved by a third.
+
+| The client | Sealed a second | Late reads, % | Leaves' share of the CPU, % |
+|---|---|---|---|
+| As it was | 18,200; 11,700; 16,400 | 31, 72, 70 | 15, 17, 18 |
+| It leaves a primary that answers slowly, or refuses, only for a backup that is not stalling | 21,200; 21,300; 14,900 | 26, 30, 40 | 3, 9, 8 |
+| As it was, on a second cluster | 13,700; 10,400; 14,700 | 46, 74, 47 | 11, 18, 14 |
+| **That, and a refused read waits for its primary too** | **20,300; 21,400; 20,700** | 31, 4, 15 | 9, 3, 5 |
+
+A primary that is silent still loses its readers at once. One that refuses may be lying, so a read spares the backups only for three rounds, or 3 s.
+
+We also had backups treat such reads as of low priority again, [as once before](scheduler.md#what-we-got-wrong). [The patch](../research/late-reads/backups-give-way.patch) applies to af3dfd41.
+Quick refusals made the backups look better than the primary, so clients sent them more: 12,700 of 78,000 reads were refused once, and reads took 47% of the CPU. A second run was no worse than without it. We left it out.

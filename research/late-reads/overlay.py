@@ -65,6 +65,13 @@ EDITS = {
         ("	epoch, err := s.epoch(x, x.q.Key)\n",
          '	defer func(at time.Time, behind bool) { steps.Log("alone", x.q.Key, at, behind) }(time.Now(), max(x.q.MinEpoch, x.q.Epoch.N) > s.prover.Newest().Epoch)\n'),
     ],
+    "internal/client/routing/order.go": [
+        ("			order[0], order[i] = order[i], order[0]\n",
+         '			steps.Log("left", key, time.Now(), order[0].Refusing(at), isOverrun(order[0], order[i], at), order[0].GivesWayTo(order[i]))\n'),
+    ],
+    "internal/client/asking/ask.go": [
+        ("	s.asked = true\n", '	if s.next > 1 || s.round > 0 {\n steps.Log("again", nil, time.Now(), s.round > 0, len(s.waiting) > 1, len(s.passed) > 0, remote.CodeOf(s.failure()))\n}\n'),
+    ],
     "client/roots.go": [
         ("	if s.Epoch > c.log.floor() {", '	defer steps.Log("root", nil, time.Now(), s.Epoch)\n'),
     ],

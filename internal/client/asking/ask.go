@@ -66,6 +66,8 @@ type Ask[T any] struct {
 	Background, Vital bool
 	// OfShard says that only a ready replica can answer.
 	OfShard bool
+	// FirstIsCheapest says that the question costs any other node several times as much.
+	FirstIsCheapest bool
 	// sparing says that the link is slow, so a reply that is arriving is not asked for again.
 	sparing bool
 	// resumed says that the ask is being run again, since the process was stopped.
@@ -276,7 +278,7 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 			continue
 		}
 		ready, at := n, int64(remote.Now())
-		if s.next > 0 && !ready.IsDue(at) {
+		if s.next > 0 && (!ready.IsDue(at) || s.spares(n)) {
 			s.transient = true
 			continue
 		}

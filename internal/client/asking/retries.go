@@ -48,6 +48,14 @@ func (s *asking[T]) passesOver(n *remote.Node) bool {
 	return true
 }
 
+// spares reports whether the ask had better wait for the first node, which has refused it for its load, since n has no
+// time to spare either. The first may lie, so the last rounds spare nobody.
+func (s *asking[T]) spares(n *remote.Node) bool {
+	at := remote.Now()
+	return s.FirstIsCheapest && s.round < maxRounds/2 && at-s.began < busyPatience &&
+		remote.CodeOf(s.failures[s.queue[0]]) == httpwire.Overloaded && n.Stalling(at)
+}
+
 // affords reports whether another request may be sent, and pays for it.
 func (s *asking[T]) affords(kind retry.Kind) bool {
 	if s.paid = s.credit < 0; !s.paid {

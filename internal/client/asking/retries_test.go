@@ -180,3 +180,33 @@ func TestReadsOfRecoveringShardsSpareTheSeedsAndStillFindOutAFalseMap(t *testing
 		})
 	}
 }
+
+func TestAReadThatIsRefusedForLoadSparesAStallingBackupButNotForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		stalling       bool
+		refusals, want int // and the requests that the backup gets
+	}{
+		"the backup has time":    {false, 1, 1},
+		"it has none":            {true, 2, 0},
+		"the first never serves": {true, 100, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, asked := newRig(t, time.Minute), 0
+			r.FirstIsCheapest, r.Start = true, nil
+			r.Fetch = func(_ context.Context, n *remote.Node) (*int, error) {
+				if c.stalling {
+					r.other.PretendStalling()
+				}
+				if c.refusals--; n == r.other {
+					asked++
+				} else if c.refusals >= 0 {
+					return nil, &remote.Refusal{Code: string(httpwire.Overloaded)}
+				}
+				return new(int), nil
+			}
+			if err := r.Run(t.Context(), r.asker); err != nil || asked != c.want {
+				t.Errorf("%s: got %v with %d requests to the backup, want an answer with %d", name, err, asked, c.want)
+			}
+		})
+	}
+}

@@ -18,6 +18,12 @@ func (n *Node) PretendSilence(length time.Duration) {
 // PretendDistance makes n seem to have been measured at that round trip.
 func (n *Node) PretendDistance(roundTrip time.Duration) { n.settle(roundTrip) }
 
+// PretendStalling makes n seem to have kept all its readers waiting until just now.
+func (n *Node) PretendStalling() {
+	n.stalls.stalled.Store(int64(stallMemory))
+	n.stalls.notedAt.Store(int64(Now()))
+}
+
 // PretendReplies makes n seem to have given so many replies, each after that silence and 100 ms after the last.
 func (n *Node) PretendReplies(count int, silence time.Duration) {
 	for range count {

@@ -44,6 +44,11 @@ func (n *Node) StallsBeside(other *Node) bool {
 	return stalled > int64(stallMemory/stallingPart) && stalled > stallingFactor*other.stalls.stalled.Load()
 }
 
+// Stalling reports whether n has lately kept readers waiting, so that more readers would fare no better there.
+func (n *Node) Stalling(at time.Duration) bool {
+	return n.stalls.stalled.Load() > int64(stallMemory/stallingPart) && at-time.Duration(n.stalls.notedAt.Load()) < stallMemory
+}
+
 // GivesWayTo reports whether a read had better not risk one of n's stalls. Such a node
 // still gets a read now and then, which shows when it has recovered.
 func (n *Node) GivesWayTo(other *Node) bool {

@@ -19,10 +19,15 @@ const (
 	overrunFactor = 8
 )
 
-// isOverrun reports whether all of n's reads had better go to other.
+// isOverrun reports whether all of n's reads had better go to other. They cost it up to ten times as much,
+// so on full cores they would soon have every node refuse its own. One that is stalling takes only a silent node's.
 func isOverrun(n, other *remote.Node, at time.Duration) bool {
-	return !other.Refusing(at) && (n.Refusing(at) || n.Wait(at) > overrunWait+overrunFactor*other.Wait(at))
+	limit := overrunWait + overrunFactor*other.Wait(at)
+	return !other.Refusing(at) && (n.SilentFor(at) > limit || !other.Stalling(at) && (n.Refusing(at) || n.Wait(at) > limit))
 }
+
+// Shared reports whether the shard's reads are divided among its holders, so that each is ready for some.
+func (r *Route) Shared() bool { return r.cached || int64(remote.Now()) < r.hotUntil.Load() }
 
 // readOrder returns holders in the order to ask them about key.
 //

@@ -202,3 +202,29 @@ func TestReadsLeaveOnlyAHolderThatKeepsStallingAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupsThatAreStallingTakeOnlyASilentPrimarysReads(t *testing.T) {
+	for name, test := range map[string]struct {
+		load  func(*remote.Node)
+		since time.Duration // the backups' last stall
+		leave bool
+	}{
+		"a refusal":                   {func(n *remote.Node) { n.NoteOverloaded(new(remote.Refusal)) }, 0, false},
+		"a refusal, and an old stall": {func(n *remote.Node) { n.NoteOverloaded(new(remote.Refusal)) }, time.Second, true},
+		"a silence":                   {func(n *remote.Node) { n.PretendSilence(150 * time.Millisecond) }, 0, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Hour - remote.Now())
+			table, sites := wideTable(t, 1, named)
+			r := &table.Routes[0]
+			measure(r, sites, 1, 1, 1)
+			for _, n := range r.Holders {
+				n.PretendStalling()
+			}
+			time.Sleep(test.since)
+			if test.load(r.Holders[0]); (latestOrder(r)[0] != r.Holders[0]) != test.leave {
+				t.Errorf("after %s: the read left the primary: %v", name, !test.leave)
+			}
+		})
+	}
+}
