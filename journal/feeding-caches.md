@@ -57,13 +57,13 @@ These are single runs on four busy cores, with members at 20%, six clients, and 
 | The same | 12 | 124, 178 | 1,635, 1,510 |
 | And cause 5 | 12 | 105 | 210 |
 
-At 6,000 reads a second the primary was killed. Each figure is one run's worst p99 of 2 s, or its longest stretch with over a third of the reads late.
+At 6,000 reads a second the primary was killed. Each figure is for how long over a third of one run's reads were then late.
 
 | With | Late after the failover for |
 |---|--:|
-| The above | 3 s, not at all |
-| And cause 6 | 1, 1, 2.5, and twice over 4.5 s |
-| And cause 7 | Not at all, twice |
+| The above | 3 s, and not at all |
+| And cause 6 | 1, 1.5 and 3 s, and twice over 4.5 s |
+| And cause 7 | Not at all, three times |
 
 So the floors showed no gain by themselves.
 
@@ -76,3 +76,42 @@ Without IFMA each state's openings take most of what such a primary has.
 | After | 127,000, 126,000, 144,000 | 9, 6, 7 s | 105, 105, 105 | 6.5, 0, 1.1% |
 
 Most reads were in time after 4 to 6 s. One copy takes those members about 2 s.
+
+## On sixty machines
+
+`2a6d4ef6`, which had causes 1 to 5 mended, ran on sixty one-core nodes with 720 million records. The hot keys lay in two shards, so each node had four times the hot load that it would at the full size. This is one run.
+
+The members sent little more than one copy, and the reads were served. But each hot read cost its machine about 320 us, nearly half of it outside the node, in the kernel and the tunnel. With 800 a second the machines were 70 to 78% busy
+and lost another 10 to 25% to their hosts. A quarter of the hot reads were late at best, and nearly all for 25 s. Of the other writes 10 to 19% were late. The run showed these faults, which have since been mended and have only their tests:
+
+- **The planner took a half-busy machine for a whole one.** It now counts what each has left, so machines that are 55% busy give a shard about 105 caches and not 47.
+- **Reads that busy caches refused fell on the members,** and took nearly half of one backup's time. Such a refusal now names no member, and a client asks none in its first round while the caches answer.
+- **After a power cut, ten shards that were only being scanned got fifty caches each,** at 200 reads a second. Under 300 now bring a few.
+- **Starved caches were dismissed,** since their readers held back and few reads were counted. They now stay while they refuse any.
+- **A change of the list moved most homes.** They are now chosen by their numbers, and one cache's going moves under two of sixteen. No replica moves to one of its shard's caches if it has a choice.
+
+## Other caches' keys
+
+Clients hedge to a cache's neighbours, so caches that were all slow gave each other more to fetch. These are single runs with twelve caches and members at 20%, on a noisy machine. The crowd sent 4,000 reads a second, but 2,000 in the last run.
+
+| A late cache, asked for another's page | Ten epochs: MB fetched | Recovered | 200 clients: MB fetched |
+|---|--:|---|--:|
+| Fetches it | 847 | No | 712 |
+| Holds the read until its own pages have come | 417 | No | 554 |
+| **Refers the read to the owner** | 140, 123, 234 | Once in three | 834, 575 |
+
+Holding was worst for the readers, since those reads filled the client's window. With members at 32%, ten epochs recovered in both of two runs, after 2 and 3.5 s. The old program had the members send 555 MB in that case and 558 for the crowd, and the new 107 and 136.
+
+## What failed
+
+**Fetching pages in the oldest state that is read** would make every later difference cheap. In two pairs of runs at ten epochs, reads were late for 6.5 and 3.5 s with it, against 2 and 3.5 without, and the members sent more.
+It is in [research/oldestfirst](../research/oldestfirst/README.md).
+
+## What stands in the way
+
+- **A start sends one copy,** which takes members at 20% about 2 s with IFMA. Reads wait meanwhile.
+- **A split** made reads late for 5 s or more, in three runs with members at 20%. In a profile the primary was busy with the split itself: a third of its time went to batches on pages that were no longer in memory, a tenth to copying rows, and 15% to the caches.
+  Each half then usually gets more caches, which moves its keys. A new home has the members send its pages again, though its neighbours have them.
+- **Ten epochs** need every state, and a difference to an earlier one reads two pages. Members at 20% did not catch up in 12 s.
+- **A crowd** of 200 clients never recovered on four cores, where one core ran all of them. So that says little. Its caches still fetched five times the shard.
+- **The node does not see what a read costs the machine.** A cached read took about 60 us of its 320 in the read path, which is all that the gate charges. We take that to be why those reads did not give way enough to other shards' writes.

@@ -13,5 +13,6 @@ On twelve one-core nodes, no acknowledgement of another shard was late in eight 
 
 **Test.** `TestASlowSplitHoldsUpNoOtherShard`, and the simulation's tests of caches.
 
-**What is left.** Those nodes had few shards, and the full size has not shown that the delay is gone. A crowd of small readers made 22% of the other shards' reads late for a time, and on short cores their writes too.
+**What is left.** [On sixty half-busy machines](../feeding-caches.md#on-sixty-machines), 50,000 hot reads a second filled the cores, and 10 to 19% of the other writes were late. Most of a read's cost there lay outside the read path, where the gate does not see it.
+A crowd of small readers made 22% of the other shards' reads late for a time, and on short cores their writes too.
 `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

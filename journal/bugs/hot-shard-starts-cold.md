@@ -23,10 +23,9 @@ Without that limit, at 30,000 and 40,000 a second, the backlog filled the load's
 and one lock. At 100,000 proofs a second on six cores, nine runs now had a p99 of 11 to 47 ms in their first two seconds, and refused nothing.
 [Caches](../caches.md#where-it-stands) have since replaced mirrors. A full shard on one-core nodes now keeps its limit at 50,000 reads a second after 0.75 to 2.5 s, and two runs lost no read.
 
-**Test.** `TestAnIdleShardGetsItsLeavesAndKeepsThemThroughWrites` and `TestASlotCacheGrowsToHoldAllTheEpochsThatAreRead`. `scripts/hot-shard.sh` and `BenchmarkLooksBesideApply` report the times.
+**At the full size it did not end.** [With 47 caches for each of three hot shards](../where-the-time-goes.md#after-them), 84% of 50,000 reads a second were refused for as long as they lasted.
+Caches and clients answered slowness with more work. [That is mended](../feeding-caches.md), and a failover no longer makes most reads late.
 
-**What is left.** At 150,000 a second, or over ten epochs, `bench` still lost 30,000 to 96,000 reads at the start. A crowd of 200 clients was late for 7 s, since every cache then fetches every page, and
-[on short cores it stayed late](../caches.md#what-stands-in-the-way). Reads are also late after a failover. `TestKnownOneLoadMakesNoOtherLate` has a flood, on six nodes, where it may not show.
+**Test.** `TestTheFirstReadsOfNewCachesKeepTheirLimit` shows what is left every time. `TestSlowMembersGetNoMoreWorkThanQuickOnes` has the collapse, and `scripts/turning-hot.sh` reports the times.
 
-**At the full size it does not end.** [With 47 caches for each of three hot shards](../where-the-time-goes.md#after-them), 84% of 50,000 reads a second were refused for the 90 s that we watched, and most hot writes were late.
-Mirrors had served that load after 10 to 20 s, so this is a regression. The cause is not found.
+**What is left.** Reads wait until the members have sent one copy of the shard, which takes busy ones 2 to 6 s, and `bench` loses reads meanwhile. [A split, ten epochs and a crowd of small readers](../feeding-caches.md#what-stands-in-the-way) take longer.

@@ -10,6 +10,6 @@ A fourth run, under a profiler, refused a quarter of its reads and over 1% of it
 [They now keep those](../hot-start.md#keeping-what-old-epochs-readers-make), and none of six runs with a stopped primary has refused anything since.
 It stays open because one of them, on nearly full cores, was slow for 6 s.
 
-A shard that has [caches](../caches.md#where-it-stands) is now as steady at ten epochs as at one, though it starts a second later. Members alone are not always: the test, whose three nodes leave none for a cache, still had 41 ms on a busy machine.
+A shard that has [caches](../caches.md#where-it-stands) is as steady at ten epochs as at one, though it starts later, and [may not catch up if its members are very busy](../feeding-caches.md#what-stands-in-the-way). Members alone are not always: the test, whose three nodes leave none for a cache, still had 41 ms on a busy machine.
 
 **Test.** `TestKnownAHotShardIsSteadyOverEpochs`, which shows it only at times.
