@@ -1,0 +1,88 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// In these stories something else wants a node's core, and its writes must keep their limit.
+
+const ackLimit = 3 * time.Second
+
+func oneCoreNodes(t *testing.T, l layout) *cluster {
+	c := scenario(t, usualEpochs(l))
+	for _, p := range c.nodes {
+		p.CoreCount, p.BatchTime = 1, 50*time.Millisecond
+	}
+	return c
+}
+
+// Each of its jobs takes ten times as long as the others'.
+func TestASlowMachineMakesNoWriteLate(t *testing.T) {
+	c := oneCoreNodes(t, fiveByFive)
+	for _, at := range []time.Duration{0, 700 * time.Millisecond, 1400 * time.Millisecond} {
+		c.nodes[0].YieldTime = 0
+		if got := c.slowestWrite(at, func() { c.nodes[0].YieldTime = 450 * time.Millisecond }); got > ackLimit {
+			t.Errorf("slowed %v into a beat, the slowest write took %v", at, got)
+		}
+	}
+}
+
+// Each piece of a copy takes half a beat at both its ends.
+func TestCopiesMakeNoWriteLate(t *testing.T) {
+	c := oneCoreNodes(t, churnLayout(6, 8))
+	c.putToEachShard()
+	lost := c.nodes[0]
+	lost.stop()
+	for _, p := range c.nodes {
+		p.UpkeepTime = c.interval / 2
+	}
+	copying := func() bool {
+		return slices.ContainsFunc(c.current, func(s *ledger.Shard) bool { return s != nil && len(s.Learners) > 0 && slices.Contains(s.Members, lost.ID) })
+	}
+	c.await("learners", copying)
+	if got := c.slowestWrite(0, func() {}); got > ackLimit {
+		t.Errorf("the slowest write took %v", got)
+	}
+	if !slices.ContainsFunc(c.nodes[1:], func(p *process) bool { return p.node().Status().Repairs > 0 }) {
+		t.Error("nothing was copied meanwhile")
+	}
+}
+
+// The complaints about the first shard are lost until the others have their writes.
+func TestOnlyANodeWithTimeToSpareLeadsAShardAheadOfItsCheck(t *testing.T) {
+	for batchTime, ahead := range map[time.Duration]bool{0: true, 400 * time.Millisecond: false} {
+		l := oneShard
+		l.shards = 3
+		c := seededScenario(t, *firstSeed, l)
+		c.putToEachShard()
+		generation, preferred := c.shard().Generation, c.process(c.shard().Members[0])
+		for _, p := range c.nodes {
+			p.BatchTime = batchTime
+			c.restartSlowToCheck(p)
+		}
+		c.onSend = func(_, _ wire.Peer, m wire.Message) {
+			if r, ok := m.(*wire.Report); ok {
+				r.Complaints = slices.DeleteFunc(slices.Clone(r.Complaints), func(c wire.Complaint) bool { return c.Shard == 0 })
+			}
+		}
+		write := func(epochs int) {
+			for range 4 * epochs {
+				for _, s := range c.current[1:] {
+					c.submit(s.Primary, c.newWrite(c.keyIn(s, '#')))
+				}
+				c.Run(c.interval / 4)
+			}
+		}
+		write(6)
+		c.onSend = nil
+		if write(4); c.shard().Generation > generation != ahead || len(preferred.ready()) > 0 {
+			t.Errorf("with batches of %v the shard has generation %d after %d, and its preferred member serves %v", batchTime, c.shard().Generation, generation, preferred.ready())
+		}
+		c.await("a grant", func() bool { return c.shard().Generation > generation })
+	}
+}
