@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a power cut, or one node's absence, beside a load with reads and a hot shard. See README.md beside this file.
 
-  cut.py PROGRAM [cut|away|lost|kill]
+  cut.py PROGRAM [cut|away|lost]
 
 It uses the cluster that `faults.py make` left in $WORK/c, and prints one row for each STEP seconds after the return.
 """
@@ -13,7 +13,7 @@ C, OUT = WORK + '/c', WORK + '/' + TAG
 NODE_CORES, LOAD_CORES = E('NODE_CORES').split(','), E('LOAD_CORES')
 program, case = os.path.realpath(sys.argv[1]), (sys.argv + ['cut'])[2]
 BEFORE, AFTER, STEP = int(E('BEFORE', 40)), int(E('AFTER', 100)), int(E('STEP', 10))
-OFF = int(E('OFF', {'cut': 10, 'away': 60, 'lost': 0, 'kill': 6}[case]))
+OFF = int(E('OFF', {'cut': 10, 'away': 60, 'lost': 0}[case]))
 procs, live, others = json.load(open(C + '/kept.json')), {}, []
 nodes = [p for p in procs if p['role'] == 'node']
 bench = ['taskset', '-c', LOAD_CORES, E('BENCH', program), 'bench', '--config', C + '/client.json', '--json', '--verify', '0.02', '--interval', '2s']
@@ -82,11 +82,9 @@ def run():
     gone = procs if case == 'cut' else [nodes[int(E('VICTIM', -1))]]
     [live[p['name']].kill() for p in gone], [live[p['name']].wait() for p in gone]
     [forget_files(os.path.dirname(p['data_dir'])) for p in gone if p in nodes]
-    if case == 'lost':
-        sp.run(['rm', '-rf', gone[0]['data_dir']])
     until(back)
     samples.append(sample())
-    [start(p) for p in gone]
+    [start(p) for p in gone if case != 'lost']
     for t in range(STEP, AFTER + 1, STEP):
         until(back + t)
         samples.append(sample())
@@ -102,9 +100,9 @@ def show(begin, back, samples):
     grants = [(time.mktime(time.strptime(m[1], '%Y-%m-%dT%H:%M:%S')), int(m[2])) for p in procs if p not in nodes
               for m in re.finditer(r'time=(\S+?)\.\d+Z .*fail over.* shards=(\d+)', open(f"{OUT}/{p['name']}.log").read())]
     print('until cpu% served grants', *[f'| {name}: late% acks reads old, refused writes reads, slowest' for name in loads], '| wrong')
-    for i, t in [(1, -OFF)] + [(3 + i, t) for i, t in enumerate(range(STEP, AFTER + 1, STEP))] + ([(2, 0)] if case != 'cut' else []):
+    for i, t in [(1, -OFF)] + [(3 + i, t) for i, t in enumerate(range(STEP, AFTER + 1, STEP))] + ([(2, 0)] if case == 'away' else []):
         first = t - (OFF if t == 0 else STEP)
-        row, wrong = ['%4d %4.0f %4d %4d' % (t, (samples[i]['cpu'] - samples[i - 1]['cpu']) * 100 / STEP, samples[i]['served_replicas'], sum(n for at, n in grants if first <= at - back < t))], 0
+        row, wrong = ['%4d %4.0f %4d %4d' % (t, (samples[i]['cpu'] - samples[i - 1]['cpu']) * 100 / (OFF if t == 0 else STEP), samples[i]['served_replicas'], sum(n for at, n in grants if first <= at - back < t))], 0
         for name in loads:
             some = [l for l in lines[name] if first < begin + l['seconds'] - back <= t + 0.5]
             late = [100 * sum(l['timed'][k]['late'] for l in some) / max(1, sum(l['timed'][k]['count'] for l in some)) for k in ('acks', 'reads', 'old_reads')]
