@@ -84,6 +84,20 @@ Three machines vanished during the faults at the full size, though no node that 
 `MADV_COLD` splits such pages, and leaves whole ones whole. A process now gives that advice on its heap, within 2 s of a change in what the runtime has released. It [later came to do so only for pages with new holes](writes-in-company.md#what-only-real-machines-showed). A test reads the kernel's flags for both kinds of page.
 The arena gives back only whole huge pages. That this is what took the machines is likely, and not shown.
 
+## The least budget's margin
+
+A test of a node that is short of memory passed by 2 MiB of 128. We found two causes.
+
+| Cause | Change | The test's fullest node, MiB |
+|---|---|--:|
+| | | 125, 118 |
+| The program had grown to 39 MiB, all of it resident, and 36 were set aside for it and the threads | The size of its mappings is read at the start. The least room for garbage is 12 MiB and not 16, so a node is short at about the same point | 122, 122, 119, 121 |
+| With keys of a kilobyte, a hint file's index was joined in one buffer of 15 MB | It is written a part at a time | 110, 110, 108 |
+
+We first tried to unmap the pages of the program that no server uses. Linux 7 maps a file's cached pieces of 2 MiB whole, whatever the advice, and the resident size did not change.
+
+**One account, charged before each buffer is made, is still not built.** Both of the peaks that we have profiled were single buffers that no share counted, so it would have to cover the store's scratch memory too.
+
 ## Short by degrees
 
 [After faults](check-after-speed.md#the-least-budget-is-slower-after-a-fault), nodes of 128 MiB held writes for 15 to 60 s. We had expected to find one large holder of memory, but none had over 8 MB.

@@ -98,5 +98,5 @@ Neither is a job that a scheduler could put off. The first needs the epoch to be
 
 ## What is not under it
 
-The tidier's rest after a failover, the lull of small commits, the rests of the hold's count and of the scrub, the warmers' own tests of idleness, and the order of shards in `cores.Queue` all remain.
+[Some of these shares have since changed](power-cut.md#the-order). The lull of small commits, the rests of the hold's count and of the scrub, the warmers' own tests of idleness, and the order of shards in `cores.Queue` all remain.
 The planner still gets the machine's use from `/proc`. Reads of the disk are bounded by their lines, but a flood of them that uses little CPU is not held back.

@@ -19,3 +19,5 @@ Those pauses are gone. Both ends of a copy are now [upkeep](../scheduler.md), wh
 **Cost.** Copies take longer on busy nodes, by how much was not measured.
 
 **What is left.** To show that this is enough. On one machine under 1% were late, before and after, so that says nothing of the full size. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+
+`TestCopiesMakeNoWriteLate` now has it in the simulation, and fails if batches wait for upkeep. Upkeep also [gives way to batches that are behind](../power-cut.md#the-order). The case on six nodes had no late write in two runs. Machines have not been destroyed at the full size since.

@@ -22,3 +22,5 @@ the sealers kept their leader and nothing was lost. But the slowest write took 2
 `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
 
 **It has now been run again,** [at the full size and on twelve dense nodes](../where-the-time-goes.md). Copies return sooner, but the limits were not back after 150 s in any run.
+
+**Six more causes** were [found in those runs and removed](../power-cut.md). The last of them starved the nodes that clients have as seeds.

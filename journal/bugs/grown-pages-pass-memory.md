@@ -42,3 +42,8 @@ No profile of such a peak was taken, and no fix has been tried. One guess is tha
 Counting more copies would refuse puts that are taken today, so a profile should come first.
 
 [Overload can still pass a tight budget](overload-passes-the-least-budget.md), whatever the pages.
+
+## A profile
+
+The room for the program is now [measured](../memory.md#the-least-budgets-margin), which leaves 8 MiB more. One peak of 124 MiB had a page of about 9 MB, which had passed its limit within one batch: 13 MB of read buffers, two gathered copies,
+and an edited one that had outgrown its room and been made again. That last now gets its size at once. The other three are more than the three copies that are counted, so this stays open.

@@ -26,3 +26,5 @@ Each stall was too short to shun the node for, and hedges are rationed. The clie
 
 **With [a seal each second](../seal-schedule.md),** no write was late beside a node that was stopped for 80 ms in every 100. The slowest took 1.9 s at 1,500 and at 6,000 a second, from 4.4 and 3.0 s, in one run each.
 The busy loops near the peak have not been timed again, so this stays open.
+
+`TestASlowMachineMakesNoWriteLate` has a node whose jobs take ten times as long, in the simulation. With fifty times, writes take up to 4.6 s.

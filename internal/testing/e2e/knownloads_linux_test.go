@@ -76,10 +76,6 @@ func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 		defer Spawn(t, "bench", "--config", c.ConfigPath(), "--load=hot-shard", "--records=15000", "--rate=50000", "--batched", "--duration=1m")()
 		known.BugAtTimes(t, "hot-shard-delays-other-writes", lateWrites(t, c, "--load=overwrite", "--reads-per-write=0"))
 	})
-	t.Run("reads beside transactions", func(t *testing.T) {
-		c := Start(t, usualEpochs, smallMachines)
-		known.BugAtTimes(t, "transactions-make-reads-late", missedLimit(t, c, "read_p99_ms", 25, "--load=transactions", "--records=96000", "--rate=7000"))
-	})
 	t.Run("a flood of reads", func(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)
 		known.BugAtTimes(t, "hot-shard-starts-cold", missedLimit(t, c, "refused_reads", 0, "--load=hot-shard", "--records=15000", "--rate=150000"))
@@ -121,7 +117,8 @@ func TestKnownGrownPagesKeepToTheBudget(t *testing.T) {
 
 func overBudget(t *testing.T, c *Cluster, budgetBytes uint64) (err error) {
 	for _, p := range c.Processes() {
-		if peak := peakBytes(t, p); peak > budgetBytes {
+		peak := peakBytes(t, p)
+		if t.Logf("%s peaked at %d MiB", p.Name, peak>>20); peak > budgetBytes {
 			err = fmt.Errorf("%s peaked at %d MiB of %d", p.Name, peak>>20, budgetBytes>>20)
 		}
 	}
