@@ -21,7 +21,7 @@ Jobs keep their yielding threads, so a read of any process on the machine starts
 - **Batches** start at once. **Vital** upkeep has a turn for each core, and one more. Other **upkeep** has the free cores, and beside the others 15% of the time, counting its waits for the disk.
 - A job gives up its turn while it waits for a peer. The scheduler knows the job by its thread, so no caller has to say so. A turn of over 0.5 s keeps nobody out, so nothing can deadlock.
 - The **lag** is how far batches and vital jobs are behind 60% of the cores that they wanted. Past an eighth of an epoch, reads are kept to their share. A read that would wait over 0.1 s is refused before its query is parsed.
-- Past 1.5 s of lag, jobs stop yielding. Only other programs can cause that.
+- Past 0.5 s of lag, jobs stop yielding. Only other programs can cause that.
 
 An idle node sets no timer and reads no clock for this. The simulation gives out turns with the same code, but its reads still take no time, so it has no gate.
 

@@ -101,8 +101,8 @@ def show(begin, back, samples):
               for m in re.finditer(r'time=(\S+?)\.\d+Z .*fail over.* shards=(\d+)', open(f"{OUT}/{p['name']}.log").read())]
     print('until cpu% served grants', *[f'| {name}: late% acks reads old, refused writes reads, slowest' for name in loads], '| wrong')
     for i, t in [(1, -OFF)] + [(3 + i, t) for i, t in enumerate(range(STEP, AFTER + 1, STEP))] + ([(2, 0)] if case == 'away' else []):
-        first = t - (OFF if t == 0 else STEP)
-        row, wrong = ['%4d %4.0f %4d %4d' % (t, (samples[i]['cpu'] - samples[i - 1]['cpu']) * 100 / (OFF if t == 0 else STEP), samples[i]['served_replicas'], sum(n for at, n in grants if first <= at - back < t))], 0
+        first = t - (OFF if t == 0 and OFF else STEP)
+        row, wrong = ['%4d %4.0f %4d %4d' % (t, (samples[i]['cpu'] - samples[i - 1]['cpu']) * 100 / (OFF if t == 0 and OFF else STEP), samples[i]['served_replicas'], sum(n for at, n in grants if first <= at - back < t))], 0
         for name in loads:
             some = [l for l in lines[name] if first < begin + l['seconds'] - back <= t + 0.5]
             late = [100 * sum(l['timed'][k]['late'] for l in some) / max(1, sum(l['timed'][k]['count'] for l in some)) for k in ('acks', 'reads', 'old_reads')]

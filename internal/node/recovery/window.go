@@ -79,10 +79,11 @@ func (m *Manager) filled(c *Copy) wire.EpochSet {
 	return c.past.epochsOf(func(p *pinnedCut) bool { return p == nil || p.standing == sound && m.store.Has(c.Shard(), p.seq()) })
 }
 
-// askScarce asks the leader which of the node's gaps matter.
+// askScarce asks the leader which of the node's gaps matter. It waits for the node's checks: after a
+// power cut all epochs seem scarce, and it is those checks that show them not to be.
 func (m *Manager) askScarce() []Job {
 	w, now, interval := &m.window, m.env.Now(), m.config.Settings.EpochInterval
-	if w.asking || now < w.askAt || !m.informed {
+	if w.asking || now < w.askAt || !m.informed || m.checks.running > 0 {
 		return nil
 	}
 	told := w.gapped

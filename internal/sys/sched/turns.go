@@ -20,8 +20,8 @@ const (
 	longTurn = 500 * time.Millisecond
 	// Batch and Vital jobs are behind from a lag of behindLag.
 	behindLag = 250 * time.Millisecond
-	// Jobs stop yielding at a lag of overdueLag, which takes other programs. No more than maxLag is remembered.
-	overdueLag, maxLag = 1500 * time.Millisecond, 2500 * time.Millisecond
+	// Jobs stop yielding at a lag of overdueLag, which takes other programs, and is half of what a write has to spare. No more than maxLag is remembered.
+	overdueLag, maxLag = 500 * time.Millisecond, 1500 * time.Millisecond
 	// Jobs that are all done have no lag. But the next may be about to start, so it only falls, so many times as fast as time passes.
 	forgetting = 16
 )
