@@ -56,9 +56,27 @@ Each row is one run on a machine whose load average was 50 to 300. The same load
 | And a node that is a third busy checks first | 40% | 29% | 73 | 97% | 94% | 52 |
 | Every node checks first | 40% | 50% | 48 | 93% | 53% after 70 s | 62 |
 | The same, with twice the share for reads | 40% | 33% | 44 | 78% | 51% after 70 s | 53 |
-FINALROW
+| A node that is a tenth busy checks first, and the client spares its seeds | 40% | 28% | 47 | 89% | 67% | 63 |
+| **And jobs stop yielding sooner, and the window waits** | 40% | 33% | 48 | 4% | None | 120 |
 
-In the last of these runs the first 80 s had KINDS
+The last row has two more changes, which the row above it showed to be needed.
+
+- **On a full core the lag settles where jobs stop yielding,** and that was 1.5 s, which is more than a write has to spare. It is now 0.5 s.
+- **Every epoch that a repair had skipped seemed to have one copy,** since an unchecked member counts as none. Nodes checked and copied such epochs with half of the time for upkeep, ahead of the checks that would have shown them to be safe. That now waits for the node's checks.
+
+In that run the four nodes had 47 CPU-seconds in the first 80 s. In as long without a fault their load takes 26.
+
+| CPU-seconds | |
+|---|--:|
+| Checks, with the first touch of led shards' pages | 10.4 |
+| The read port, with its refusals | 7.4 |
+| Reads' pages and openings | 6.3 |
+| Batches, with the terms | 6.0 |
+| Go's scheduler | 5.1 |
+| The loop and the logs | 3.4 |
+| Opening the stores, and loading the lists of pages | 2.3 |
+| Peers | 1.6 |
+| Caches, past epochs, commits, the collector and the rest | 4.5 |
 
 **Whether the check should cache is not settled.** On the 60 nodes the first touch of that memory was about 60% of such a check, or 4 s a node. Without it the led shards would all serve about 15 s sooner.
 But the writes and reads then pay for the same memory, with about 4% of the core for two minutes, just when the node has least to spare. The one pair of runs above favours caching.
@@ -71,9 +89,9 @@ It now gets none back until its last check, and stands by meanwhile. On the same
 | One node is off for 60 s | Late acknowledgements in the worst 5 s | The slowest | All its replicas serve after |
 |---|--:|--:|--:|
 | Before | 25% | 4.1 s | 30 s |
-AWAYROW
+| After | 2% | 3.3 s | 30 s |
 
-LOSTLINE
+Those are single runs, and 5 to 16% of the reads were late for 15 s of the second. When a node stayed off, its 30 shards were copied with no late write.
 Seven kills at different times in a beat, with two nodes on a core and 3,000 writes a second, had slowest writes of 1.9, 1.9, 1.9, 1.9, 2.6, 2.6 and 2.8 s.
 
 Repairs no longer halve their turns when batches are late, and compactions no longer rest after a failover, since both are upkeep. The lull of small commits and the rests of the scrub and of the hold's count stay, as they bound the work of an idle node.

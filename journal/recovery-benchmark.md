@@ -30,6 +30,21 @@ Each figure is the percent that were late from 60 to 80 s after the trigger, for
 - By acknowledgements alone the mixed peak was 8,000. **At 70% of that all five cells failed,** with 2.9 to 3.6%, as reads were late. [Transactions did recover](halved-epochs.md#figures) there.
 - 28176cdc passed 11 cells of 20, mostly at lower rates, on a machine whose host withheld up to 30% of the CPU time. The other nine had 1.1 to 2.5% late.
 
+## After the redesigns
+
+Five cells again ran side by side, each on six cores, and shared one disk. Each ran once. The search for a peak was stopped before any rate failed, but for the plain load.
+
+| Load | Peak, and rate | Restart | Burst | Pause | Loss | Leader |
+|---|---|--:|--:|--:|--:|--:|
+| Plain | 46,875, and 32,812 | **13.85** | 0 | **7.13** | **16.25** | **15.34** |
+| The same, with the cells begun 6 s apart | | 0.94 | 0 | 0.04 | 0.06 | **Its load did not run** |
+| Transactions | Over 9,915, and 6,940 | 0.01 | 0.01 | 0.01 | 0.05 | 0.02 |
+| History | Over 24,413, and 17,089 | **4.53** | **2.38** | **4.23** | **3.96** | **2.26** |
+| Mixed | Over 7,932, and 5,552 | 0.20 | 0 | 0.27 | 0.20 | 0.15 |
+
+No cell had a wrong answer, a ban, or a failover in its judged stretch. The cells that failed did so together, whatever their trigger, when the first compactions came. The disk was then busy for 99% of the time in the
+history's run, and was not watched in the first. We lost the message of the load that did not run. That cell passed alone on four cores, with 0.77%.
+
 ## A first run, on starved cores
 
 One cell of 18 passed, in one run each, and two cells were not run. No answer was wrong in any.

@@ -124,7 +124,7 @@ func TestTheLagIsWhatJobsLackOfTheirShare(t *testing.T) {
 		}
 		all := 2 * time.Second * time.Duration(test.jobs)
 		ts.Weigh(scale(all, test.cpu), scale(all, test.waits), 2*time.Second)
-		if got := ts.Lag(); (got-test.want).Abs() > time.Millisecond || ts.Overdue() != (test.want > overdueLag) {
+		if got := ts.Lag(); (got-min(test.want, maxLag)).Abs() > time.Millisecond || ts.Overdue() != (test.want > overdueLag) {
 			t.Errorf("%+v: got a lag of %v", test, got)
 		}
 		if ts.Advance(4 * time.Second); ts.Lag() != 0 || ts.Due() != Never {
