@@ -48,14 +48,16 @@ func TestUpkeepGoesOnBesideBatchesThatNeverEnd(t *testing.T) {
 	s, release := New(1, time.Second), make(chan struct{})
 	defer close(release)
 	s.Go(machine.Batch, func() { <-release })
-	const pieces, length = 5, 2 * time.Millisecond
-	began := time.Now()
-	for range pieces {
-		s.Do(machine.Upkeep, func() { time.Sleep(length) })
-	}
-	// A slow machine only takes longer.
-	if got, least := time.Since(began), scale((pieces-1)*length, 1/upkeepShare)-pieces*lateTimer; got < least {
-		t.Errorf("it took %v, want at least %v", got, least)
+	// Only the timer can begin the piece. How fast a debt grows is tested on the Turns, which have no clock.
+	const debt = 2 * time.Millisecond
+	var owedAt, ranAt time.Duration
+	s.change(func(now time.Duration) {
+		s.turns.Advance(now)
+		s.turns.upkeepDebt, owedAt = debt, now
+	})
+	s.Do(machine.Upkeep, func() { ranAt = s.now() })
+	if got, least := ranAt-owedAt, scale(debt, 1/upkeepShare)-time.Microsecond; got < least {
+		t.Errorf("it began after %v, want at least %v", got, least)
 	}
 }
 

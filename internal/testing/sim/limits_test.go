@@ -42,7 +42,9 @@ func TestCopiesMakeNoWriteLate(t *testing.T) {
 		p.UpkeepTime = c.interval / 2
 	}
 	copying := func() bool {
-		return slices.ContainsFunc(c.current, func(s *ledger.Shard) bool { return s != nil && len(s.Learners) > 0 && slices.Contains(s.Members, lost.ID) })
+		return slices.ContainsFunc(c.current, func(s *ledger.Shard) bool {
+			return s != nil && len(s.Learners) > 0 && slices.Contains(s.Members, lost.ID)
+		})
 	}
 	c.await("learners", copying)
 	if got := c.slowestWrite(0, func() {}); got > ackLimit {
