@@ -17,7 +17,7 @@ We expected it in the nodes: a read behind a batch, a collection, or an fsync. *
 | The median read, ms | 4.1 | 3.9 | 4.8 | 7.3 | 6.7 | 8.3 | 12.5 | 30 |
 
 No server can mend that. `bench` now reports how late it began its own reads, but that shows only a part of it: on a machine with 23% stolen, 0.04% were begun late.
-Most of the time goes where a reply has to wake a core, so judge a load machine by its stolen time and its median.
+We suspect that the rest goes by while requests and replies wait for a core to be woken. So judge a load machine by its stolen time and its median.
 
 **About four were a wait for the epoch.** Reads of older epochs, which cost more, had a p99 of 60 ms where those of the latest had 130. Only the latter wait for anything.
 Once `Root` has returned an epoch, no read of that client may be older, and `bench` follows the roots. The nodes' logs had the epoch readable from 0.2 to 0.6 s after its seal.
@@ -63,7 +63,8 @@ These are from the same run, in ms from when the node took the request until it 
 | A hedge at a backup, with the disk | 88% | 1.2 | 7.1 | 33 |
 
 On cores of their own, three nodes at four times that load took 0.3 ms in the median from a request's sending to its proof, 1.0 at p90 and 5.4 at p99.
-The kernel's switches showed no read behind a batch or an fsync. Those that waited 5 to 10 ms for the core met a collection, whose threads do not yield. That is about 1.5% of a node's time, and no such read was late.
+We went through the kernel's switches around some fifty requests of over 8 ms. In most the node's core was idle or on a job that yields, and the time was the client's. The node's own waits, of 5 to 10 ms,
+mostly met a collection, whose threads do not yield. Collections are 1.6% of a full node's CPU time, and those requests took at most 17 ms, so we left them.
 
 The first 8 s of a load have 2 to 6% late on any load machine. The nodes are then slower at everything, and connections are being made.
 
@@ -89,6 +90,13 @@ Reads of older epochs and short ranges hedged after 200 ms, which is twice their
 **One stall closed a node's window.** Each reply that took over 50 ms took one request off the window, so a single stall left three requests to carry its backlog. On two full cores, half of the late reads' time went by in
 the client's queue. The window is now halved once for each slow round trip. Two pairs of runs could not show what that gains: 3.3 and 3.1% were late before, and 0.03 and 12% after, on a machine whose speed moved by a third.
 
+One of six nodes was stopped again and again, beside 2,400 writes and 2,400 reads a second. Each cell is one run of 16 s, with the same servers.
+
+| p99 in ms: the latest epoch, older ones, ranges | The client of 100e523a | Now |
+|---|---|---|
+| For 80 ms in every 100 | 7.5, 77, 12 | 6.8, 54, 44 |
+| For 0.2 s in every 1.3 | 7.3, **131**, 7.6 | 6.3, 52, 9.1 |
+
 We had also meant to make the client forgive nodes for its own stalls. The logs showed no need: it hedged less on the machines that lost most.
 
 ## Past the peak, readers made the overload
@@ -109,3 +117,33 @@ A primary that is silent still loses its readers at once. One that refuses may b
 
 We also had backups treat such reads as of low priority again, [as once before](scheduler.md#what-we-got-wrong). [The patch](../research/late-reads/backups-give-way.patch) applies to af3dfd41.
 Quick refusals made the backups look better than the primary, so clients sent them more: 12,700 of 78,000 reads were refused once, and reads took 47% of the CPU. A second run was no worse than without it. We left it out.
+
+## What a read costs, and why it stays so
+
+**No read became cheaper.** These are us for a read of the registry mix. The first two columns are from `perf` on three nodes with about 3,000 reads a second each. The last is from the profiles of 20 virtual one-core nodes of full density, which
+took 236 reads a second each, and leaves out the kernel's work for the tunnels.
+
+| | Plain | Without AVX-512 | Full | [Floor](cold-reads.md#the-roofline) |
+|---|--:|--:|--:|--:|
+| The stencil, and the rest of an opening | 12 | 30 | 55 | 5.6 |
+| Leaves and terms for old epochs and backups | 6 | 3 | 49 | |
+| The page and the value, from memory | 8 | 8 | 22 | 3.2 |
+| From the disk, for 45% of the reads | | | 62 | |
+| Ranges | 5 | 6 | 12 | 1.5 |
+| Writing to the socket | 11 | 10 | 16 | 13 to 16 for a lone request's two calls |
+| Reading it, polling and parsing | 9 | 7 | 29 | |
+| Checking each epoch's terms and top openings | 2 | 2 | 39 | |
+| The rest | 16 | 18 | 58 | |
+| **In all** | **69** | **84** | **342** | **23 to 26** |
+
+A full node's reads come 4 ms apart, so each finds its code and data in no cache. Parsing a query takes 8 us there, and 1.2 in the plain shape. No part that is left is over 6% of the node, and these would each save little:
+
+| Idea | Why it was not built |
+|---|---|
+| Fewer packets | A read takes 2.3 to 2.6, where two are needed. The others are the client's acknowledgements |
+| Reading the disk without waking the runtime's monitor | The monitor is 5% of a one-core node, and reads cause a part of that. [Raw calls](read-floor.md#fewer-wake-ups) saved 6 to 10 us, and a safe way needs a wake-up of its own |
+| One pass over the query | About 0.5% of a full node, by the profile |
+| Gathering a full node's reads | Two or three would take 10 ms, which is when a client hedges |
+| Several requests on a connection at once | It would halve the sockets' cost for one busy client, as batches do, and do nothing for a crowd |
+
+Hedges are now 4% of the reads in place of 3.2. By the profile that costs a full node about 0.5% more.
