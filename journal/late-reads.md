@@ -121,7 +121,7 @@ Quick refusals made the backups look better than the primary, so clients sent th
 ## What a read costs, and why it stays so
 
 **No read became cheaper.** These are us for a read of the registry mix. The first two columns are from `perf` on three nodes with about 3,000 reads a second each. The last is from the profiles of 20 virtual one-core nodes of full density, which
-took 236 reads a second each, and leaves out the kernel's work for the tunnels.
+took 236 reads a second each, and leaves out the kernel's work for the tunnels. None has the runtime's scheduler, which adds 12 to 14 us in the first two, for writes too.
 
 | | Plain | Without AVX-512 | Full | [Floor](cold-reads.md#the-roofline) |
 |---|--:|--:|--:|--:|
@@ -131,10 +131,10 @@ took 236 reads a second each, and leaves out the kernel's work for the tunnels.
 | From the disk, for 45% of the reads | | | 62 | |
 | Ranges | 5 | 6 | 12 | 1.5 |
 | Writing to the socket | 11 | 10 | 16 | 13 to 16 for a lone request's two calls |
-| Reading it, polling and parsing | 9 | 7 | 29 | |
-| Checking each epoch's terms and top openings | 2 | 2 | 39 | |
-| The rest | 16 | 18 | 58 | |
-| **In all** | **69** | **84** | **342** | **23 to 26** |
+| Reading it, polling and parsing | 9 | 5 | 29 | |
+| Checking each epoch's terms and top openings | Not counted | 2 | 39 | |
+| The rest | 14 | 13 | 58 | |
+| **In all** | **65** | **77** | **342** | **23 to 26** |
 
 A full node's reads come 4 ms apart, so each finds its code and data in no cache. Parsing a query takes 8 us there, and 1.2 in the plain shape. No part that is left is over 6% of the node, and these would each save little:
 
