@@ -107,6 +107,9 @@ Holding was worst for the readers, since those reads filled the client's window.
 **Fetching pages in the oldest state that is read** would make every later difference cheap. In two pairs of runs at ten epochs, reads were late for 6.5 and 3.5 s with it, against 2 and 3.5 without, and the members sent more.
 It is in [research/oldestfirst](../research/oldestfirst/README.md).
 
+**Opening ahead only the likely cut,** on a primary without caches, was meant for the shard on six cores, whose writes fill three batches a second. On three busy cores with IFMA, at 16,000 reads and 8,000 writes a second, the worst 2 s
+had a p99 of 51, 55 and 41 ms, against 43, 44 and 37 in turns. The change is a test of `likelyCut` in `Node.computed`. It was not tried at the full rate, and that row still stands at 31 ms.
+
 ## What stands in the way
 
 - **A start sends one copy,** which takes members at 20% about 2 s with IFMA. Reads wait meanwhile.
