@@ -53,6 +53,7 @@ Without IFMA a changed slot takes 232 additions of 78 to 116 ns, with [rakes](ra
 | | Without IFMA | 91 | 72 |
 
 On 60 real machines, a short run soon after a restart showed no gain: the nodes took 324 us a write, against 326. It had the changes up to the pairing.
+The checks of terms were 3.3% of the nodes' time, against 3.1% before. So many reads strayed to backups there that probably all copies were still checked.
 
 That run also showed an old bug. A backup that took over an idle shard could send its coarse terms as a whole copy. No reader was served from it, but it failed its receiver's check of all copies in every epoch.
 Such terms are no longer sent, and copies that have failed together wait for their own readers.
@@ -78,7 +79,9 @@ With IFMA the larger tables leave the first cache, and little is gained. So a ke
 | Combs of two or six teeth for all slots | 15% or 31% of the lone products | They take 35 or 207 MB on a full node |
 | The lower P's as a tag that readers need not combine | Not counted | It changes the argument for soundness |
 | Merging a reader's rows of P's | 28% of the stencil | That is under 1% of a write |
-| Checking a stray read's opening, and not its terms | Most of what strays pay | About a tenth of reads stray, and the pairing is now cheap |
-| Sums over Eisenstein integers for the check of copies | 1.4 to 1.7 times | Few copies are now checked |
+| A stray read's share straight from the values, with no leaf | Half of a leaf's cost | That is about 1% of a write |
+| Checking a stray read's opening, and not its terms | The checks of copies | With a tenth of the reads astray, a pairing for each costs as much as the checks do |
+| Sums over Eisenstein integers for the check of copies | 1.4 to 1.7 times | That is under 1% of a write |
 
 A start's full check was not improved. Of 37.5 CPU-s in one profile, the SHA-256 kernels took 11.5, which is their floor. The Go around them took 7.7, reading 7, checksums 3 and merging 3.
+On real machines hashing was 30% of the check, and the first touch of the page cache's memory was 41%.

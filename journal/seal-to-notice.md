@@ -20,7 +20,7 @@ On the machines of the full size, the openings took 111 ms, and the leader's che
 - **Cuts are staged.** With 512 or more, the leader puts them in the log ahead of the seal, which then only names them. Staging decides nothing: a cut is tested when a seal names it.
 - **The view is foreseen.** A sealer applies a proposed seal to a copy of its ledger, and computes the sums and openings during the fsyncs. It shows them only if that very seal commits.
 - **The top's sums share their inversions,** which took their update from 11.5 ms to 5.6.
-- **Notices leave as they are made,** and no longer after the last.
+- **Notices leave as they are made,** and no longer after the last. Each group is signed while it is in the processor's cache, which takes about a seventh off making and signing.
 - **The sealers divide the openings,** from 1,024 shards on. Each opens its own stretches first and sends them to the others, and then opens what it still lacks. So it waits for nobody.
   It need not trust them either, since nodes check every opening before they use it. The links among the sealers carry 20.6 MB an epoch in place of 16.3.
 - An epoch in which no shard changed uses the last one's openings.
@@ -38,10 +38,21 @@ on an otherwise idle Zen 3 machine. It has no IFMA, so all the openings take 270
 | With all but the division | 8, 5, 4 | 37, 38, 33 | 225, 226, 233 | 277, 284, 275 |
 
 We had guessed that foresight would hide most of the openings. It hides only as much as the fsyncs take, and that is why they are now divided.
+A later set of runs on the same kind of machine has everything. The host was busy during its second pair.
+
+| | Signed | Half notified | All notified | In the worst epoch | CPU-s an epoch, all five |
+|---|--:|--:|--:|--:|--:|
+| 246 nodes, before | 88, 112, 76 | 446, 493, 420 | 459, 509, 448 | 712, 677, 524 | 4.2, 4.4, 3.9 |
+| After | 39, 60, 47 | 111, 142, 127 | **121, 154, 137** | 199, 306, 186 | 1.4, 1.8, 1.5 |
+| 30,000 nodes, before | 83, 88, 56 | 341, 343, 263 | 381, 411, 313 | 576, 1,160, 448 | 3.8, 3.8, 3.1 |
+| After | 32, 41, 38 | 132, 153, 151 | **172, 201, 188** | 251, 466, 335 | 2.2, 2.6, 2.6 |
+
+So the limit of 55 ms is not reached there. A fifth of the openings is still 27 ms on two such cores.
 
 On 60 real machines with 1,969 shards, the division took the sealers' openings from 1.65% of their time to 0.75%. The notice came 40 ms after the seal for half of the nodes, and 94 for the last.
 
 With 30,000 nodes a notice costs about 14 us and its socket: 4 to make, 6 to digest and sign, and 3.5 to encode. That is 41 ms on five sealers of two cores, and is what remains at that size.
+On real machines with 10,080 nodes, whose memory was cold, a notice took about 80 us with its socket. At that rate the last of 30,000 would leave about 250 ms after the first, though nodes with writes to answer go first.
 
 ## Counted, and not built
 
@@ -52,6 +63,7 @@ With 30,000 nodes a notice costs about 14 us and its socket: 4 to make, 6 to dig
 | Nodes apply the openings' common factor | It saves the sealers 1.65 times, and each replica would repeat that work |
 | Homes chosen so that each needs few shards | A shard's members are spread at random |
 | One signature for 16 notices | It saves a part of the 6 us for the digest and signature, and changes the message |
+| Keeping a notice's encoding from its digest for its sending | It saves about a tenth of a notice, and the bytes could go stale |
 | Addition chains found by search | The stencil's 30 additions and 34 doublings become 33 and 21, which is about a tenth less |
 
 ## What failed
