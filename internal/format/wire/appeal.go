@@ -14,7 +14,7 @@ const MaxAppealBytes = MaxTxnKeys*(writeOverheadBytes+MaxTxnKeys*(MaxKeyBytes+op
 // it to the primary once an epoch. The primary must order it, however busy it is (R21).
 type Appeal struct {
 	Part Txn // a write is as AsPart returns it
-	// LastEpoch is the last that may take this copy, if it has to be offered (R22).
+	// If this copy has to be offered, it may go only into a batch that is judged before LastEpoch (R22).
 	LastEpoch uint64
 }
 

@@ -41,7 +41,7 @@ type appeal struct {
 	part   *wire.Txn // a write is as AsPart returns it
 	ticket replica.Ticket
 	// offered says that it is no plain write. It is then passed on until endEpoch, and
-	// those copies can be taken until lastEpoch.
+	// those copies can go into batches that are judged before lastEpoch.
 	offered             bool
 	endEpoch, lastEpoch uint64
 
@@ -240,7 +240,8 @@ func (d *Docket) endOf(s *shards.Shard, a *appeal) (_ wire.Result, ended bool) {
 		return unknown, true
 	}
 	// No copy can be taken any more, and none was (T9).
-	return replica.GivenUp, a.offered && s.Epoch() >= max(a.endEpoch, a.lastEpoch) && s.Holds() && s.Recalls(a.part.ID)
+	lastOffer := a.lastEpoch + wire.MaxOfferLead - 1
+	return replica.GivenUp, a.offered && s.Epoch() >= max(a.endEpoch, lastOffer) && s.Holds() && s.Recalls(a.part.ID)
 }
 
 // pursue gives the primary an appeal that it has not ordered, once an epoch.

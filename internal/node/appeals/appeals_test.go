@@ -121,3 +121,21 @@ func TestAPrimaryOrdersOnlySoManyAppealsAndOnlyItsMembers(t *testing.T) {
 		t.Error("the flood still counts in the next epoch")
 	}
 }
+
+// A slow primary may close a batch in the last epoch in which it has a copy, and date its offers later than the next.
+func TestAnAppealedPartIsNotGivenUpWhileADatedOfferMayTakeIt(t *testing.T) {
+	b := newBench(t, 2)
+	b.Take(intake.Appeal{Shard: b.shard, Part: b.Write("key").AsPart(), Ticket: replica.Ticket{Index: 1}, Offered: true})
+	for epochs := 0; len(b.answers) == 0 && epochs < 100; epochs++ {
+		b.epochs(1)
+	}
+	var lastOffer uint64
+	for _, sent := range b.Sent {
+		if m, ok := sent.Message.(*wire.Appeal); ok {
+			lastOffer = m.LastEpoch - 1 + wire.MaxOfferLead
+		}
+	}
+	if got := b.answers[1]; got != replica.GivenUp || b.Session.Epoch() != lastOffer {
+		t.Errorf("got %+v in epoch %d, want it given up in epoch %d", got, b.Session.Epoch(), lastOffer)
+	}
+}

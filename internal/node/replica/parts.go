@@ -28,7 +28,7 @@ type Part struct {
 	Ticket Ticket
 	// PassedBy, unless zero, is the member that has passed it on as an appeal (R22). It then goes in every batch with parts.
 	PassedBy wire.Peer
-	// LastEpoch is the last that may take it. That member sets it, and otherwise it is zero until the part has been in a batch.
+	// It goes only into batches that are judged before LastEpoch. That member sets it, and otherwise it is zero until the part has been in a batch.
 	LastEpoch uint64
 
 	first bool  // it is that member's turn
