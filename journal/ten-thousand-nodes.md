@@ -82,7 +82,9 @@ The program from before this entry and that of 2e3b1b6b took turns. The second a
 | Late reads, % | 18, 45, 3.9 | 0.73, 0.36, 0.15 |
 | Late writes, % | 0.07, 34, 0 | 0, 0, 0 |
 
-So the load costs 4.2 to 5.3 ms beyond idling, where it cost 8.7 and 11.4. We did not part that into batches and writes.
+So the load costs 4.2 to 5.3 ms beyond idling, where it cost 8.7 and 11.4.
+One more run of each, at 1,760 and 5,280 writes a second, parts that. **A batch went from 2.5 to 0.8 ms. A write got no cheaper:** one more, with its share of the reads, took 0.10 ms before and 0.13 after,
+which is about what it takes on a large node. At the higher rate 16% of the reads were late before, and 2.3% after.
 
 ## What is left
 
