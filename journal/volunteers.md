@@ -40,7 +40,7 @@ address that the sealer sees, since a machine behind a router does not know its 
 
 The node could announce its address, but it does not know it. The sealer that it speaks to sees it. That alone proves
 little: a machine may dial from one address for good, and be reached at another. So the sealer moves a node only if the old address
-fails, the new one answers with the node's key, and the old one fails again. A node that is reachable is never moved.
+fails, the new one answers with the node's key, and the old one fails again. A node that is reachable is never moved. In the test, a node leads at its new address 15 s after the change.
 
 An operator may readdress a machine before it moves, and the rule would undo that. So the ledger keeps the host from which
 an operator has moved a node, and the node does not go back there by itself.
