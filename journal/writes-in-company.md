@@ -46,7 +46,7 @@ These are from the real nodes. The second column has others' work on the curve t
 | Clocks are read without the runtime's knowledge, and 16 writers stay | Each reading woke the monitor thread, and each burst of pulses grew eight new stacks | Within the noise |
 | **Huge pages are joined again** | See below | 163 to 148, and 144 to 139 |
 | **A round goes route by route, with one fsync** | See below | Fsyncs 14 to 9 at 8,000 writes a second, and 20 to 10 at 18,000. CPU 3% less in both |
-| **A busy node closes 60 ms of work at a time,** and not 20 | Past the peak its speed fell, so its steps shrank, and each write paid for more fsyncs and emptier lanes | The plain shape near its peak: 58.1 to 56.4, and 90.1 to 86.3. In overload, 114 to 94. The median acknowledgement came 25 to 37 ms later, and the p99 18 ms later and 78 sooner |
+| **A busy node closes 60 ms of work at a time,** and not 20 | Past the peak its speed fell, so its steps shrank, and each write paid for more fsyncs and emptier lanes | The plain shape near its peak: 58.1 to 56.4, and 90.1 to 86.3. In overload, 114 to 94. That made the median acknowledgement 25 to 62 ms later, so such a round now begins later by the difference: 1,220 to 1,232 ms, against 1,208 to 1,232 with short steps. The CPU figures are from before that |
 
 ### Waiting costs no time
 
@@ -67,6 +67,24 @@ Now a round of up to 45% of the gap takes the shards with the same backups in on
 On three dense nodes, 24 to 52% of the heap was still in huge pages after the preload. The kernel joins them again at only 1.6 MB a second. Joining one node's by hand took it from 1.00 and 1.13 times its neighbours' CPU to 0.95 and 0.94.
 A node now asks which pages are resident, splits only those with new holes, and joins those that have filled again. That keeps 85 to 94% in huge pages.
 A first touch took 6 ms for each, so joining has 2% of the time, and a page that is holed again waits twice as long.
+
+## Against the release
+
+**All three targets were missed.** These have everyone's work up to `ab205f44`, against the release at `3a833e14`. Both ran at the same moment on the same three busy cores, three times.
+Figures are the benchmark's us of the servers' CPU for a write. They are smaller shapes than the benchmark's, and not its runs.
+
+| Shape | The release | Now | Times less | Target |
+|---|---|---|---|--:|
+| The seven nodes, 3,300 writes a second | 224, 219, 260 | 214, 196, 242 | 1.04, 1.11, 1.07 | 1.5 |
+| Three dense nodes with 15 full shards, 7,000 a second | 122, 153, 129 | 123, 155, 134 | 0.99, 0.99, 0.97 | 1.4 |
+| Three nodes with 128 shards, 11,000 a second | 91, 93, 91 | 91, 93, 94 | 1.00, 1.00, 0.97 | |
+
+So the changes have won back what a seal each second had cost, and little more. On the seven nodes the acknowledgements' p99 is 1.85 to 1.95 s, against the release's 2.38 to 2.40.
+In the last shape read p99 was 68, 105 and 76 ms against 49, 48 and 42, with both load generators on one core. The cause was not found. With and without the first change, in turns, it was the same.
+
+At 8,000 writes a second, in turns, a second of CPU did 2.3, 2.2 and 3.0 times the writes of etcd 3.4.16, against a target of 3.5. etcd held 300,000 records and we held a million.
+
+The last three changes of the table above were not measured on real nodes.
 
 ## What did not pay
 

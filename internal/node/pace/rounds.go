@@ -156,7 +156,11 @@ func (r *Rounds[S]) offset() time.Duration {
 	} else if r.SpreadsOut() {
 		return r.percent(crowdFirstPercent) + time.Duration(r.place*float64(r.percent(crowdLastPercent-crowdFirstPercent)))
 	}
-	return r.percent(firstPercent) + time.Duration(r.place*float64(max(0, r.percent(lastPercent-firstPercent)-r.spread)))
+	offset := r.percent(firstPercent) + time.Duration(r.place*float64(max(0, r.percent(lastPercent-firstPercent)-r.spread)))
+	if r.spread > 0 && r.Roomy() {
+		offset += r.step - machine.TickInterval // Longer steps close their shards earlier, and the writes that just miss them would wait longer.
+	}
+	return offset
 }
 
 // phaseEnd returns when the next phase begins.
