@@ -11,3 +11,13 @@ A tester (a model) who wrote none of the code looked for their causes. None lost
 | `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed` with real processes, when starved | A busy loop on the same core did not bring it back. Random pauses of its processes did, once in 26 runs: the shard had no primary at the write's only attempt, and the refusal was true. That the earlier failure had this cause is a guess | The test repeats a write that ends in another way, and checks that no refused one was sealed |
 
 Our first guess for seed 1053 was that a dropped keeper had not been chosen again. The ledger showed that it was still drained.
+
+## What else was tried
+
+| Trial | Result |
+|---|---|
+| The nine kinds of seeded run that draw a layout, on 800 new seeds with `-offbeats`; several kinds take only half of those. Eleven other kinds on 100 | Two failed, by [one bug](bugs/appeal-given-up-before-its-last-offer.md) |
+| `research/record/run.sh` with the seeds 31 and 32 | No violation |
+| The same with seed 33, one archive, and the rounds `held,lost,damaged,all` | Two violations of R16. A shard that had lost all three disks came back from the archive without its pinned epochs, and the next round kept that archive down. Nodes copy no pin from an archive, which the manual now says |
+| 14 watchers of up to 700 keys and 30 prefixes, which step, catch up, sleep past the window and resume from saved states, amid splits, kills and pauses | All 1,754 steps that were compared with a range gave the same records |
+| An only archive without its index, and with an epoch's object deleted, cut short or zeroed | The other shards lost at most that epoch. After an object was cut short, `archives` showed the volume as damaged, but no gap at the epoch that it refused |
