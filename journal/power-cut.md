@@ -64,7 +64,10 @@ The last row has two more changes, which the row above it showed to be needed.
 - **On a full core the lag settles where jobs stop yielding,** and that was 1.5 s, which is more than a write has to spare. It is now 0.5 s.
 - **Every epoch that a repair had skipped seemed to have one copy,** since an unchecked member counts as none. Nodes checked and copied such epochs with half of the time for upkeep, ahead of the checks that would have shown them to be safe. That now waits for the node's checks.
 
-In that run the four nodes had 47 CPU-seconds in the first 80 s. In as long without a fault their load takes 26.
+**That run was a lucky one:** first touches of memory took 2.5 s in it, and 4 to 7 s in the others. Two more pairs, in turns, had 34 and 41% of the acknowledgements late from 70 to 80 s without those two changes, and 26 and 31% with them.
+So they gain a little, and on this machine the limits were back within 80 s in one run of three. The old program had all of them late then, with a little more of its core taken.
+
+In the good run the four nodes had 47 CPU-seconds in the first 80 s. In as long without a fault their load takes 26.
 
 | CPU-seconds | |
 |---|--:|
