@@ -17,7 +17,8 @@ Our first guess for seed 1053 was that a dropped keeper had not been chosen agai
 | Trial | Result |
 |---|---|
 | The nine kinds of seeded run that draw a layout, on 800 new seeds with `-offbeats`; several kinds take only half of those. Eleven other kinds on 100 | Two failed, by [one bug](bugs/appeal-given-up-before-its-last-offer.md) |
-| `research/record/run.sh` with the seeds 31 and 32 | No violation |
+| Four of those kinds again after the fix, on about 280 more seeds | `TestSeedsWithMerges` failed on seed 12082, with a step of the clocks of -2.07 s. The only timer that spanned an outage of 23 s ran 9% fast, which the simulation allows. S4 goes by the timers, so the model asks too much there. It is left as it is |
+| `research/record/run.sh` with the seeds 31, 32 and 34 | No violation |
 | The same with seed 33, one archive, and the rounds `held,lost,damaged,all` | Two violations of R16. A shard that had lost all three disks came back from the archive without its pinned epochs, and the next round kept that archive down. Nodes copy no pin from an archive, which the manual now says |
 | 14 watchers of up to 700 keys and 30 prefixes, which step, catch up, sleep past the window and resume from saved states, amid splits, kills and pauses | All 1,754 steps that were compared with a range gave the same records |
 | An only archive without its index, and with an epoch's object deleted, cut short or zeroed | The other shards lost at most that epoch. After an object was cut short, `archives` showed the volume as damaged, but no gap at the epoch that it refused |
