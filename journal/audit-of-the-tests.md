@@ -42,3 +42,30 @@ That of [the crowded write port](bugs/crowded-write-port-cuts-writes.md) was exp
 
 Nearly the whole simulation was run once with beats of 2 s in place of 1 s. Of 448 tests 15 failed, and none on a wrong answer. Most of those mix counts of epochs with counts of beats, or outlast an id's two minutes. Not all were traced.
 One showed [a bug of the hold](bugs/offbeats-end-a-hold-for-another-file.md), which is fixed. Another is a lead: in `TestKeptWritesStarveNoSplit`, where a batch then takes 5 s to reach the backups, some kept writes were refused as `overloaded` in the last of their six attempts.
+
+## After 100e523a
+
+Another reviewer read the changes to existing tests from that commit to e04b11e5. It was a model too, so these verdicts are model-labelled. No seed, vector or recorded check was removed.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| `TestAnIDIsNotTooOldWhileItsOnlyHolderIsDown` | It waited a seal before its last attempt | Eased. The old form passes with its own seed, and with two seeds of six gets `recovering`, which is allowed. It now tries at once again, and waits only after that answer |
+| `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed` | A write that ends otherwise than expected is followed by another | Eased in time, since a first write need not succeed. It is stricter in what it is for: every member is given the kept write, and every refused key must be absent. Left so |
+| `TestANodeKeepsToItsDiskAndStopsNoWrite` | It takes the least of three walks of the folder | Eased for an excess of a few milliseconds, which one walk cannot tell from a file that was counted twice. The budget and the load are the same. Left so |
+| The simulated operator | It also answers when all but three nodes are drained | Sound. Drained nodes are no keepers, so that is a registry of three |
+| `TestAnUncheckedBackupTriesEachBatchOnItsOwnPages` | It holds only while the other backup is away | The rule R10 itself was narrowed. Its sabotage is still caught, and a new test loses the primary's disk beside undiscovered damage |
+| Reads beside transactions, in `TestKnownOneLoadMakesNoOtherLate` | Deleted | It could not fail. But [its bug](bugs/transactions-make-reads-late.md) is now called fixed with no known cause and no test |
+| `TestReadsBeyondTheirShareAreRefusedUnreadWithATimeToComeBack` | A stopped clock replaced a spinning goroutine | Sound. Its requests and bounds are the same, and its sabotage is still caught |
+| The tests of lies to watchers | Their proxies refuse `/v1/watch` | Sound. They attack the old path as before, and the new one has lies of its own |
+| `TestANearlyFullLinkCarriesFewMultiproofs`, and that of an object cut short | They were expected to fail | Stricter |
+| The scheduler's shares, lag and timer, the clients' rests, the count of first caches, and the budgets of terms | Their figures follow changed designs | Sound. None tests a fault, and no promise rests on an old figure |
+
+The reviewer also read some of the new code for lost data and wrong answers.
+
+| Code | Finding |
+|---|---|
+| The archive's pieces and bridge | No way was found to delete a volume that has what its copy lacks. But [a purged value could outlive its purge](bugs/damaged-volume-keeps-purged-values.md) in two ways, of which one is fixed |
+| Staged cuts, and the ledger's forks | Nothing. A check that a fork leaves its origin's bytes as they were held through the sealers' tests and the seeded simulations |
+| A commitment from a state diff | Nothing. Such a batch, and all after it, are attested only once they are sealed or computed again |
+| The second level of the cache of certificates | Nothing. Its key is the hash of the whole signer, and expiry and revocation are judged elsewhere |
+| Epochs that are logged late, the budget of disk, and changed addresses | No loss and no wrong answer, by reading alone. After a crash without sealers a light backup may serve an epoch that is a beat older than its last. What is written to a reopened file, as to a spill or a tile of past cuts, counts against the budget only from the next measurement, and is never refused |

@@ -172,10 +172,12 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 }
 
 // needs reports whether v may have something that is to be kept, and that no other sound volume has.
-// Its last epoch counts as that while the copy of a damaged volume may have to go on from there.
+// Its last epoch counts as that while the copy of a damaged volume may have to go on from there, even if it has expired.
+// One that is due needs no such help, and v may have purged epochs, which must go once the others have been copied.
 func (u *upkeep) needs(v *volume.Volume) bool {
-	return u.hasLastCopy(v) || !v.Damaged() && slices.ContainsFunc(u.library.Having(v.Epochs().End, v.Epochs().End), func(next *volume.Volume) bool {
-		return next.Damaged() && u.sound(v.Epochs().End) == nil && u.hasLastCopy(next)
+	end := v.Epochs().End
+	return u.hasLastCopy(v) || !v.Damaged() && !u.due().Has(end-1) && slices.ContainsFunc(u.library.Having(end, end), func(next *volume.Volume) bool {
+		return next.Damaged() && u.sound(end) == nil && u.hasLastCopy(next)
 	})
 }
 

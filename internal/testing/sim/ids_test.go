@@ -108,8 +108,12 @@ func TestAnIDIsNotTooOldWhileItsOnlyHolderIsDown(t *testing.T) {
 	}
 	c.nodes[2].resume()
 	c.everyReplicaServes()
-	c.seals(1) // The primary rests between recalls, and holds back no write that has waited so long.
-	if got := c.attempt(1, sealed); got.Outcome != wire.Sealed {
+	got := c.attempt(1, sealed)
+	if got.Reason == wire.Recovering { // The primary rests between recalls, and holds back no write that has waited so long.
+		c.seals(1)
+		got = c.attempt(1, sealed)
+	}
+	if got.Outcome != wire.Sealed {
 		t.Errorf("%v got %v/%v", sealed, got.Outcome, got.Reason)
 	}
 }
