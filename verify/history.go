@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
 // ErrNoHistory means that a key is under none of the kept prefixes that the verifier was
@@ -26,6 +27,12 @@ func (v *Verifier) WithHistory(prefixes []KeptPrefix) (*Verifier, error) {
 		return nil, fmt.Errorf("the prefix %.80q lacks the epoch from which it is kept", prefixes[i].Prefix)
 	}
 	return &Verifier{key: v.key, pairing: v.pairing, kept: slices.Clone(prefixes)}, nil
+}
+
+// WithKey returns v for a key that has followed more successions of the same registry.
+func (v *Verifier) WithKey(key *RegistryKey) *Verifier {
+	assert.That(key.params.ID == v.key.params.ID, "a verifier stays with its registry")
+	return &Verifier{key: key, pairing: v.pairing, kept: v.kept}
 }
 
 // KeptPrefixOf returns the prefix under which a key has versions.
@@ -84,6 +91,7 @@ type History struct {
 
 // HistoryOf returns what the checked answer to q shows of a key's versions, under the root of an epoch. It returns
 // nil if q is another question, or if the prefix was not yet kept then, when anyone could write the likes of versions.
+// It does so too for a version as of an epoch that its key does not show to precede the root's.
 func (v *Verifier) HistoryOf(q Question, answer *Range, epoch uint64) (*History, error) {
 	key, among := kept.KeyOf(q.Start)
 	p := v.kept.Of(key)
@@ -100,7 +108,7 @@ func (v *Verifier) HistoryOf(q Question, answer *Range, epoch uint64) (*History,
 	case asks(VersionsSince(*p, key, 0)):
 	case asks(VersionsSince(*p, key, since)) && since <= epoch:
 		h.Since = since
-	case asks(VersionAsOf(*p, key, asOf)) && q.Limit == 1 && p.From <= asOf && asOf <= epoch:
+	case asks(VersionAsOf(*p, key, asOf)) && q.Limit == 1 && p.From <= asOf && v.key.Precedes(asOf, epoch):
 		h.AsOf = &asOf
 	default:
 		return nil, nil

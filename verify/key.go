@@ -35,11 +35,12 @@ type RegistryKey struct {
 }
 
 // A Succession hands the signing of checkpoints to other sealers. A majority of
-// the sealers before it sign it.
+// the sealers before it sign it, unless it has a Handover.
 type Succession struct {
 	Epoch      uint64 // the first epoch whose checkpoint the new sealers sign
 	Sealers    []ed25519.PublicKey
 	Signatures []Signature
+	Handover   *Handover // nil unless it starts a new root log
 }
 
 // A Signature is one sealer's.
@@ -93,9 +94,34 @@ func (k *RegistryKey) Params() scheme.Params { return k.params }
 // VerifyingKey returns the G2 points that openings are checked against.
 func (k *RegistryKey) VerifyingKey() *scheme.VerifyingKey { return &k.vk }
 
-// Origin returns the first line of the registry's checkpoints, which is also
-// the name of each sealer's key in signed notes.
-func (k *RegistryKey) Origin() string { return "shardroot/" + hex.EncodeToString(k.params.ID[:]) }
+// Origin returns the first line of the checkpoints of the last root log that k knows,
+// which is also the name of each sealer's key in signed notes.
+func (k *RegistryKey) Origin() string { return k.OriginAt(k.lastEpoch()) }
+
+// OriginAt is Origin for the checkpoint that ends with an epoch.
+func (k *RegistryKey) OriginAt(epoch uint64) string {
+	origin := "shardroot/" + hex.EncodeToString(k.params.ID[:])
+	if log := LogOf(epoch); log > 0 {
+		return fmt.Sprintf("%s/%d", origin, log)
+	}
+	return origin
+}
+
+// lastEpoch returns the first of k's last sealers.
+func (k *RegistryKey) lastEpoch() uint64 {
+	if n := len(k.successions); n > 0 {
+		return k.successions[n-1].Epoch
+	}
+	return 0
+}
+
+// CheckSigned returns nil only if most of an epoch's sealers have signed a text. No sealers have a say in another root log.
+func (k *RegistryKey) CheckSigned(epoch uint64, text []byte, signatures []Signature) error {
+	if !k.beginsLog(LogOf(epoch)) {
+		return fmt.Errorf("no hand-over leads to root log %d", LogOf(epoch))
+	}
+	return checkMajority(k.Sealers(epoch), text, signatures)
+}
 
 // Successions returns the changes of sealers that k knows, oldest first.
 func (k *RegistryKey) Successions() []Succession { return slices.Clip(k.successions) }
@@ -116,7 +142,7 @@ func (k *RegistryKey) Sealers(epoch uint64) []ed25519.PublicKey {
 func (k *RegistryKey) Follow(chain []Succession) (*RegistryKey, error) {
 	for i, s := range chain {
 		if i < len(k.successions) {
-			if known := k.successions[i]; s.Epoch != known.Epoch || !slices.EqualFunc(s.Sealers, known.Sealers, equalKeys) {
+			if known := k.successions[i]; s.Epoch != known.Epoch || !slices.EqualFunc(s.Sealers, known.Sealers, equalKeys) || !s.Handover.hasTermsOf(known.Handover) {
 				return nil, invalid("succession %d differs from the one already known", i+1)
 			}
 			continue
@@ -129,19 +155,22 @@ func (k *RegistryKey) Follow(chain []Succession) (*RegistryKey, error) {
 	return k, nil
 }
 
-// Succeed returns k with s as its next succession, if its last sealers signed s.
+// Succeed returns k with s as its next succession, if its last sealers signed s, or the recovery keys that they appointed.
 func (k *RegistryKey) Succeed(s Succession) (*RegistryKey, error) {
 	n := len(k.successions)
 	if n == MaxSuccessions {
 		return nil, invalid("a registry key has at most %d successions", MaxSuccessions)
 	}
-	if s.Epoch == 0 || (n > 0 && s.Epoch <= k.successions[n-1].Epoch) {
+	if s.Epoch <= k.lastEpoch() {
 		return nil, invalid("succession %d starts no later than the sealers before it", n+1)
 	}
-	if err := validateSealers(s.Sealers); err != nil {
-		return nil, invalid("succession %d: %w", n+1, err)
+	err := validateSealers(s.Sealers)
+	if err == nil && s.Handover != nil {
+		err = k.checkHandover(&s)
+	} else if err == nil {
+		err = k.CheckSigned(s.Epoch, k.SuccessionText(s.Epoch, s.Sealers), s.Signatures)
 	}
-	if err := checkMajority(k.Sealers(s.Epoch), k.SuccessionText(s.Epoch, s.Sealers), s.Signatures); err != nil {
+	if err != nil {
 		return nil, invalid("succession %d: %w", n+1, err)
 	}
 	next := *k
@@ -149,18 +178,21 @@ func (k *RegistryKey) Succeed(s Succession) (*RegistryKey, error) {
 	return &next, nil
 }
 
-// SuccessionText returns what k's last sealers sign to hand over to sealers from
+// SuccessionText returns what k's last sealers sign to give way to sealers from
 // the given epoch. It covers the founding key and every succession so far, but
 // not their signatures, of which different holders may have different majorities.
 func (k *RegistryKey) SuccessionText(epoch uint64, sealers []ed25519.PublicKey) []byte {
+	return k.textAfterChain(successionMagic, (&Succession{Epoch: epoch, Sealers: sealers}).walkTerms)
+}
+
+func (k *RegistryKey) textAfterChain(magic string, terms func(*codec.C)) []byte {
 	history := sha256.Sum256(codec.Append(nil, codec.Func(func(c *codec.C) {
 		k.walkFounding(c)
 		for i := range k.successions {
 			k.successions[i].walkTerms(c)
 		}
 	})))
-	next := Succession{Epoch: epoch, Sealers: sealers}
-	return codec.Append(append([]byte(successionMagic), history[:]...), codec.Func(next.walkTerms))
+	return codec.Append(append([]byte(magic), history[:]...), codec.Func(terms))
 }
 
 func equalKeys(a, b ed25519.PublicKey) bool { return bytes.Equal(a, b) }
@@ -228,9 +260,19 @@ func walkSealers(c *codec.C, sealers *[]ed25519.PublicKey) {
 	})
 }
 
+// walkTerms starts a hand-over with an empty list of sealers, which every release without hand-overs refuses.
 func (s *Succession) walkTerms(c *codec.C) {
 	codec.Uint(c, &s.Epoch)
-	walkSealers(c, &s.Sealers)
+	if s.Handover != nil {
+		walkSealers(c, new([]ed25519.PublicKey))
+	}
+	if walkSealers(c, &s.Sealers); c.Decoding() && len(s.Sealers) == 0 {
+		s.Handover = new(Handover)
+		walkSealers(c, &s.Sealers)
+	}
+	if s.Handover != nil {
+		s.Handover.walkTerms(c)
+	}
 }
 
 func walkSuccessions(c *codec.C, successions *[]Succession) {
@@ -239,7 +281,9 @@ func walkSuccessions(c *codec.C, successions *[]Succession) {
 		if len(s.Sealers) == 0 {
 			c.Fail("a succession without sealers")
 		}
-		walkSignatures(c, &s.Signatures)
+		if walkSignatures(c, &s.Signatures); s.Handover != nil {
+			walkSignatures(c, &s.Handover.Appointment)
+		}
 	})
 }
 

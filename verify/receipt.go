@@ -87,15 +87,16 @@ func checksum(body []byte) []byte {
 
 // CheckReceipt returns what r shows under the signed root that it holds. The
 // receipt chooses the question, so the caller must look at r.Key, r.Keys or r.Question.
+// A receipt of an epoch that a hand-over has undone still passes, with Claim.Signed.Lost set if v's key knows of that.
 func (v *Verifier) CheckReceipt(r *Receipt) (*Claim, error) {
 	if len(r.SignedRoot) == 0 {
 		return nil, invalid("the receipt holds no signed root, so its root must be given")
 	}
-	signed, err := v.key.CheckSignedRoot(r.SignedRoot)
+	signed, key, err := v.key.followSignedRoot(r.SignedRoot)
 	if err != nil {
 		return nil, err
 	}
-	claim, err := v.checkReceipt(signed.Root, &signed.Epoch, r)
+	claim, err := v.WithKey(key).checkReceipt(signed.Root, &signed.Epoch, r)
 	if err != nil {
 		return nil, err
 	}
@@ -108,8 +109,8 @@ func (v *Verifier) CheckReceipt(r *Receipt) (*Claim, error) {
 // same root. Otherwise it rejects a range that has the likes of versions; see [Verifier.CheckReceiptAtEpoch].
 func (v *Verifier) CheckReceiptAt(root Root, r *Receipt) (*Claim, error) {
 	if len(v.kept) > 0 {
-		if signed, err := v.key.CheckSignedRoot(r.SignedRoot); err == nil && signed.Root == root {
-			return v.checkReceipt(root, &signed.Epoch, r)
+		if signed, key, err := v.key.followSignedRoot(r.SignedRoot); err == nil && signed.Root == root {
+			return v.WithKey(key).checkReceipt(root, &signed.Epoch, r)
 		}
 	}
 	return v.checkReceipt(root, nil, r)

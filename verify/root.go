@@ -64,7 +64,7 @@ type Checkpoint struct {
 
 // CheckpointText returns c in the C2SP form that sealers and witnesses sign.
 func (k *RegistryKey) CheckpointText(c Checkpoint) []byte {
-	return fmt.Appendf(nil, "%s\n%d\n%s\n", k.Origin(), c.Size, c.Hash)
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", k.OriginAt(max(1, c.Size)-1), c.Size, c.Hash)
 }
 
 // A SignedRoot shows that the sealers put a header in the root log. Its
@@ -76,6 +76,8 @@ type SignedRoot struct {
 	Signatures   []Signature      // of the checkpoint, by a majority of its sealers
 	Cosignatures []Cosignature    // of the checkpoint, by witnesses
 	Successions  []Succession     // from the founding sealers to the checkpoint's
+	// Lost says that the key which checked it knows of a hand-over that has undone its epoch. It is not encoded.
+	Lost bool
 }
 
 // A Cosignature is a witness's, as c2sp.org/tlog-cosignature defines it.
@@ -109,19 +111,32 @@ func (s *SignedRoot) Bytes() []byte { return codec.Append(nil, codec.Func(s.walk
 // The caller compares the epoch with the one it asked for, or the time with its
 // clock: an old root stays validly signed for ever.
 func (k *RegistryKey) CheckSignedRoot(data []byte) (*SignedRoot, error) {
+	s, _, err := k.followSignedRoot(data)
+	return s, err
+}
+
+// followSignedRoot also returns k with the root's successions.
+func (k *RegistryKey) followSignedRoot(data []byte) (*SignedRoot, *RegistryKey, error) {
 	s, err := ParseSignedRoot(data)
+	if err == nil {
+		k, err = k.Follow(s.Successions)
+	}
+	if err == nil {
+		err = k.checkSignedRoot(s)
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if k, err = k.Follow(s.Successions); err != nil {
-		return nil, err
-	}
+	return s, k, nil
+}
+
+func (k *RegistryKey) checkSignedRoot(s *SignedRoot) error {
 	c := s.Checkpoint
-	if tlog.CheckRecord(s.Inclusion, int64(c.Size), c.Hash, int64(s.Epoch), tlog.RecordHash(s.Leaf())) != nil {
-		return nil, invalid("the header of epoch %d is not in its checkpoint", s.Epoch)
+	if k.lostBy(s.Epoch, c.Size-1) || tlog.CheckRecord(s.Inclusion, int64(c.Size), c.Hash, int64(s.Epoch), tlog.RecordHash(s.Leaf())) != nil {
+		return invalid("the header of epoch %d is not in its checkpoint", s.Epoch)
 	}
-	if err := checkMajority(k.Sealers(c.Size-1), k.CheckpointText(c), s.Signatures); err != nil {
-		return nil, invalid("checkpoint of size %d: %w", c.Size, err)
+	if err := k.CheckSigned(c.Size-1, k.CheckpointText(c), s.Signatures); err != nil {
+		return invalid("checkpoint of size %d: %w", c.Size, err)
 	}
 	n := len(s.Successions)
 	for n < len(k.successions) && k.successions[n].Epoch < c.Size {
@@ -129,10 +144,11 @@ func (k *RegistryKey) CheckSignedRoot(data []byte) (*SignedRoot, error) {
 	}
 	if n > 0 {
 		if s.Successions = slices.Clone(k.successions[:n]); len(s.Bytes()) > maxSignedRootBytes {
-			return nil, invalid("the signed root has no room for its successions")
+			return invalid("the signed root has no room for its successions")
 		}
 	}
-	return s, nil
+	s.Lost = k.IsLost(s.Epoch)
+	return nil
 }
 
 // CheckConsistency returns nil only if proof shows that the log at newer starts

@@ -23,10 +23,9 @@ const (
 // Time is counted in beats. A beat is a regular seal, of which there is one every two seconds by default.
 // An epoch that is sealed between two of those has the beat of the one before it.
 type Statement struct {
-	// Era numbers the root log. A later release may hand a registry over to a new log, whose epochs
-	// start far beyond the old one's. This release knows only era 0, and refuses a statement of any other.
-	Era uint64
-	// Recovery is zero. It is kept for the hash of what permits a hand-over, or of the hand-over itself.
+	// Log is the number of the epoch's root log.
+	Log uint64
+	// Recovery is the [RecoveryHash] of the keys that the sealers have appointed.
 	Recovery [sha256.Size]byte
 
 	Epoch      uint64
@@ -81,8 +80,8 @@ func ParseStatement(data []byte) (*SignedStatement, error) {
 		return nil, invalid("statement: %w", err)
 	}
 	switch {
-	case s.Era != 0:
-		return nil, invalid("the statement is of era %d, which needs a later release", s.Era)
+	case s.Log != LogOf(s.Epoch):
+		return nil, invalid("the statement's epoch is not in root log %d", s.Log)
 	case s.Checkpoint.Size > maxLogSize || s.Checkpoint.Size == 0 || s.Epoch != s.Checkpoint.Size-1:
 		return nil, invalid("the statement's checkpoint does not end with its epoch")
 	case s.Beat > s.Epoch || s.JudgedFromBeat > s.Beat || max(s.OldestID, s.WindowStart, s.Expired, s.ArchivedFrom) > s.Epoch:
@@ -104,7 +103,7 @@ func (k *RegistryKey) CheckStatement(data []byte) (*SignedStatement, error) {
 	if k, err = k.Follow(s.Successions); err != nil {
 		return nil, err
 	}
-	if err := checkMajority(k.Sealers(s.Epoch), k.StatementText(&s.Statement), s.Signatures); err != nil {
+	if err := k.CheckSigned(s.Epoch, k.StatementText(&s.Statement), s.Signatures); err != nil {
 		return nil, invalid("statement of epoch %d: %w", s.Epoch, err)
 	}
 	return s, nil
@@ -144,7 +143,7 @@ func (s *Statement) CheckShard(leaf *ShardLeaf, path []tlog.Hash) error {
 
 // Walk implements codec.Walker.
 func (s *Statement) Walk(c *codec.C) {
-	codec.Uint(c, &s.Era)
+	codec.Uint(c, &s.Log)
 	c.Fixed(s.Recovery[:])
 	codec.Uint(c, &s.Epoch)
 	walkTime(c, &s.Time)

@@ -29,14 +29,14 @@ func Note(key *verify.RegistryKey, s *verify.SignedRoot) []byte {
 	text := append(key.CheckpointText(s.Checkpoint), '\n')
 	sealers := key.Sealers(s.Checkpoint.Size - 1)
 	for _, signature := range s.Signatures {
-		text = appendSignature(text, key, sealers[signature.Sealer], signature.Bytes[:])
+		text = appendSignature(text, key.OriginAt(s.Checkpoint.Size-1), sealers[signature.Sealer], signature.Bytes[:])
 	}
 	return text
 }
 
-func appendSignature(text []byte, key *verify.RegistryKey, signer ed25519.PublicKey, signature []byte) []byte {
-	id := sha256.Sum256(append(append([]byte(key.Origin()), '\n', algEd25519), signer...))
-	return fmt.Appendf(text, "— %s %s\n", key.Origin(), base64.StdEncoding.EncodeToString(append(id[:4], signature...)))
+func appendSignature(text []byte, origin string, signer ed25519.PublicKey, signature []byte) []byte {
+	id := sha256.Sum256(append(append([]byte(origin), '\n', algEd25519), signer...))
+	return fmt.Appendf(text, "— %s %s\n", origin, base64.StdEncoding.EncodeToString(append(id[:4], signature...)))
 }
 
 // WitnessRequest returns the body of a c2sp.org/tlog-witness add-checkpoint
@@ -55,7 +55,7 @@ func WitnessRequest(key *verify.RegistryKey, relay ed25519.PrivateKey, s *verify
 
 // RelayedNote is Note with a relay's signature after the sealers'.
 func RelayedNote(key *verify.RegistryKey, relay ed25519.PrivateKey, s *verify.SignedRoot) []byte {
-	return appendSignature(Note(key, s), key, relay.Public().(ed25519.PublicKey), ed25519.Sign(relay, key.CheckpointText(s.Checkpoint)))
+	return appendSignature(Note(key, s), key.OriginAt(s.Checkpoint.Size-1), relay.Public().(ed25519.PublicKey), ed25519.Sign(relay, key.CheckpointText(s.Checkpoint)))
 }
 
 // ParseCosignatures parses a witness's reply, and skips signatures of other kinds

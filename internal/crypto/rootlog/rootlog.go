@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -50,6 +51,16 @@ func Sign(key *verify.RegistryKey, private ed25519.PrivateKey, c verify.Checkpoi
 // for key.Succeed.
 func SignSuccession(key *verify.RegistryKey, private ed25519.PrivateKey, epoch uint64, sealers []ed25519.PublicKey) (verify.Signature, error) {
 	return sign(key.Sealers(epoch), private, key.SuccessionText(epoch, sealers))
+}
+
+// SignAppointment returns the word of one of key's last sealers that the recovery keys are appointed.
+func SignAppointment(key *verify.RegistryKey, private ed25519.PrivateKey, recoveryKeys []ed25519.PublicKey) (verify.Signature, error) {
+	return sign(key.Sealers(math.MaxUint64), private, key.AppointmentText(recoveryKeys))
+}
+
+// SignHandover returns a recovery key's signature of s, as the next succession of key. It must sign no two for one root log.
+func SignHandover(key *verify.RegistryKey, private ed25519.PrivateKey, s *verify.Succession) (verify.Signature, error) {
+	return sign(s.Handover.RecoveryKeys, private, key.HandoverText(s))
 }
 
 func sign(sealers []ed25519.PublicKey, private ed25519.PrivateKey, text []byte) (verify.Signature, error) {
