@@ -72,18 +72,12 @@ func (l *rootLog) checkStatement(data []byte) (*verify.SignedStatement, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Retired sealers can sign anything for an epoch of theirs, with any date.
-	if known := key.Successions(); len(known) > 0 && s.Epoch < known[len(known)-1].Epoch {
+	// A publisher may see no root for days, and must not go on believing sealers that have retired.
+	l.follow(s.Successions)
+	// Those can sign anything for an epoch of theirs, with any date.
+	if known := l.see(s.Epoch).Successions(); len(known) > 0 && s.Epoch < known[len(known)-1].Epoch {
 		return nil, fmt.Errorf("%w: the statement of epoch %d is by sealers that have retired", ErrStale, s.Epoch)
 	}
 	routing.Raise(&l.signed, s.Epoch)
-	// A publisher may see no root for days, and must not go on believing sealers that have retired.
-	if len(s.Successions) > len(key.Successions()) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if followed, err := l.key.Follow(s.Successions); err == nil {
-			l.key = followed
-		}
-	}
 	return s, nil
 }

@@ -65,6 +65,9 @@ type Options struct {
 	// OnBadAnswer is told of each answer that did not verify, even if another
 	// node then gave a good one. It may be called concurrently.
 	OnBadAnswer func(nodeURL string, err error)
+	// OnLoss is told when the registry has been restored from a backup that lacked an epoch which this client, or its KnownRoot,
+	// had seen. It is called before any answer from the restored registry is returned to the call that found it, and must not block.
+	OnLoss func(Loss)
 	// OnWait is told why an attempt at some write has failed, which may be long before that write has its
 	// result. The reason is a node's word. It may be called often and concurrently, and must not block.
 	OnWait func(why Reason, detail string)
@@ -137,6 +140,7 @@ func New(config Config, options Options) (*Client, error) {
 	if err := c.useWitnesses(config.Witnesses); err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
 	}
+	c.log.onLoss = options.OnLoss
 	if err := c.log.start(verifier.Key(), options.KnownRoot, c.witnessing.policy); err != nil {
 		return nil, fmt.Errorf("known root: %w", err)
 	}

@@ -17,6 +17,8 @@ var (
 	ErrStale = remote.ErrStale
 	// ErrOutsideWindow means that the epoch is too old to prove. Read a newer one.
 	ErrOutsideWindow = remote.ErrOutsideWindow
+	// ErrLost comes with ErrOutsideWindow or ErrStale if a hand-over has undone the epoch.
+	ErrLost = errors.New("lost when the registry was restored")
 	// ErrFutureEpoch means that the epoch is not sealed yet. Ask again later.
 	ErrFutureEpoch = remote.ErrFutureEpoch
 	// ErrAmbiguousTime means that a time has no certain root, since the sealers' clocks may have been wrong. Name an epoch.

@@ -37,7 +37,7 @@ func (c *Client) History(ctx context.Context, key []byte, since uint64, options 
 	}
 	q := verify.VersionsSince(p, key, since)
 	return func(yield func(Version, error) bool) {
-		err := c.versions(ctx, q, max(p.From, since), options, func(v Version) bool { return yield(v, nil) })
+		err := c.versions(ctx, q, max(p.From, since), []uint64{p.From}, options, func(v Version) bool { return yield(v, nil) })
 		if err != nil {
 			yield(Version{}, err)
 		}
@@ -59,7 +59,7 @@ func (c *Client) GetAsOf(ctx context.Context, key []byte, epoch uint64, options 
 		return Version{Value: answer.Value, Deleted: !answer.Present, Era: p.Era}, nil
 	}
 	found := Version{Deleted: true, Era: p.Era}
-	err = c.versions(ctx, verify.VersionAsOf(p, key, epoch), epoch, options, func(v Version) bool {
+	err = c.versions(ctx, verify.VersionAsOf(p, key, epoch), epoch, []uint64{p.From, epoch}, options, func(v Version) bool {
 		found = v
 		return true
 	})
@@ -69,8 +69,9 @@ func (c *Client) GetAsOf(ctx context.Context, key []byte, epoch uint64, options 
 	return found, nil
 }
 
-// versions yields the answer to q, which holds only under the root of the epoch from or a later one.
-func (c *Client) versions(ctx context.Context, q verify.Question, from uint64, options []ReadOption, yield func(Version) bool) error {
+// versions yields the answer to q, which holds only under the root of the epoch from or a later one,
+// and only if no hand-over has undone the epochs in past.
+func (c *Client) versions(ctx context.Context, q verify.Question, from uint64, past []uint64, options []ReadOption, yield func(Version) bool) error {
 	r, err := c.newRead(options)
 	if err != nil {
 		return err
@@ -80,6 +81,8 @@ func (c *Client) versions(ctx context.Context, q verify.Question, from uint64, o
 	for segment, err := range c.Range(ctx, q, append(slices.Clip(options), MinEpoch(from))...) {
 		if err != nil {
 			return err
+		} else if i := slices.IndexFunc(past, func(epoch uint64) bool { return !c.Key().Precedes(epoch, segment.Epoch) }); i >= 0 {
+			return errLost(past[i])
 		} else if r.onSegment != nil {
 			r.onSegment(segment)
 		}

@@ -105,6 +105,9 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 	if r.conflicting || r.epoch.Set && r.epoch.N < r.minEpoch {
 		return nil, errors.New("no epoch meets all of the read's options")
 	}
+	if r.epoch.Set && r.root == nil && c.Key().IsLost(r.epoch.N) {
+		return nil, errLost(r.epoch.N)
+	}
 	if r.nodeURL == nil {
 		return r, nil
 	}

@@ -55,7 +55,10 @@ func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy)
 	if err != nil {
 		return err
 	}
-	if l.add(s, key, verify.Checkpoint{}); witnesses.check(key, s) != nil {
+	l.follow(s.Successions)
+	if key = l.key; key.IsLost(s.Checkpoint.Size - 1) {
+		l.report(lossOf(key, s.Checkpoint.Size-1))
+	} else if l.add(s, key, verify.Checkpoint{}); witnesses.check(key, s) != nil {
 		delete(l.roots, s.Epoch) // It still ties the client to its log.
 	}
 	return nil
@@ -116,6 +119,7 @@ func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked veri
 		l.key = key
 	}
 	routing.Raise(&l.signed, s.Checkpoint.Size-1)
+	routing.Raise(&l.seen, s.Checkpoint.Size-1)
 	if l.newest == nil || s.Epoch > l.newest.Epoch {
 		l.newest = s
 	}
@@ -154,12 +158,19 @@ func (c *Client) rootOf(ctx context.Context, n *remote.Node, head *httpwire.Head
 	if s, err = c.witnessed(ctx, n, key, s); err != nil {
 		return nil, err
 	}
+	// A hand-over says which of the client's roots the new log must have, so it is followed before they are compared.
+	if len(s.Successions) > 0 && verify.LogOf(s.Successions[len(s.Successions)-1].Epoch) > key.Log() {
+		c.log.follow(s.Successions)
+	}
 	for {
 		current, tip := c.log.trusted()
 		if current != key {
 			if s, key, err = c.log.checkSigned(s.Bytes()); err != nil {
 				return nil, remote.BadProof(n, err)
 			}
+		}
+		if key.IsLost(s.Checkpoint.Size - 1) {
+			return nil, fmt.Errorf("%w: the root on %s was %w", ErrStale, n.URL, ErrLost)
 		}
 		if err := c.link(ctx, n, tip, s.Checkpoint, head.Consistency); err != nil {
 			return nil, err

@@ -91,11 +91,11 @@ type History struct {
 
 // HistoryOf returns what the checked answer to q shows of a key's versions, under the root of an epoch. It returns
 // nil if q is another question, or if the prefix was not yet kept then, when anyone could write the likes of versions.
-// It does so too for a version as of an epoch that its key does not show to precede the root's.
+// It does so too if a hand-over may have undone the prefix's first epoch, or the one that q asks about.
 func (v *Verifier) HistoryOf(q Question, answer *Range, epoch uint64) (*History, error) {
 	key, among := kept.KeyOf(q.Start)
 	p := v.kept.Of(key)
-	if !among || p == nil || epoch < p.From || q.KeysOnly || q.Descending || len(q.HideVersions) > 0 {
+	if !among || p == nil || !v.key.Precedes(p.From, epoch) || q.KeysOnly || q.Descending || len(q.HideVersions) > 0 {
 		return nil, nil
 	}
 	epochAt := func(bound []byte) uint64 {

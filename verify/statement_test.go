@@ -196,8 +196,11 @@ func statementVectors() []statementVector {
 		plain("a statement after two successions", true),
 		signed("a later release names its recovery keys", true, func(s *verify.Statement) { s.Recovery = seed("appointment") }),
 		signed("a later release says more", true, func(s *verify.Statement) { s.Later = []byte("more") }),
-		signed("a later era", false, func(s *verify.Statement) { s.Era, s.Recovery = 1, seed("hand-over") }),
-		signed("a later era's epoch without its number", false, func(s *verify.Statement) { s.Epoch += 1 << 40 }),
+		signed("another log's number", false, func(s *verify.Statement) { s.Log = 1 }),
+		signed("a later log without its hand-over", false, func(s *verify.Statement) {
+			s.Log, s.Epoch, s.Checkpoint.Size = 1, s.Epoch+verify.LogEpochs, s.Checkpoint.Size+verify.LogEpochs
+		}),
+		signed("a later log's epoch without its number", false, func(s *verify.Statement) { s.Epoch += 1 << 40 }),
 		signed("more beats than epochs", false, func(s *verify.Statement) { s.Beat = 13 }),
 		signed("a window that starts after the epoch", false, func(s *verify.Statement) { s.WindowStart = 13 }),
 		{Name: "another registry with the same sealers", Statement: stated(otherRegistry, h.statement(4)).Bytes()},

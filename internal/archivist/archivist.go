@@ -91,6 +91,8 @@ type Config struct {
 	Lost []wire.Peer
 	// Uptime is machine.Env's, which goes on while the machine sleeps.
 	Uptime func() time.Duration
+	// HandedOver, unless nil, is shown the key of a later root log, if the backup has one.
+	HandedOver func(*verify.RegistryKey)
 	// Fail ends the process (R13).
 	Fail func(error)
 }
@@ -104,6 +106,7 @@ type Archive struct {
 	library *volume.Library
 	shelf   *objects.Shelf
 	backups backups
+	charter atomic.Pointer[wire.Hash] // of the one that is stored, or nil
 	peers   peers
 
 	statements      *statements.Holder
@@ -168,7 +171,7 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	a.key.Store(key)
 	a.awaited.Store(wire.NoEpoch)
-	a.shelf = objects.NewShelf(bucket.NewFolder(cfg.FS, cfg.ObjectsDir), cfg.Bucket, a.params.ID, cfg.Self)
+	a.shelf = objects.NewShelf(bucket.NewFolder(cfg.FS, cfg.ObjectsDir), cfg.Bucket, objects.LastLog(key), cfg.Self)
 	a.backups.older, a.backups.sweep = make(chan struct{}, olderAtOnce), make(chan struct{}, 1)
 	a.backups.last.Store(new(wire.Backup))
 	a.statements = statements.Open(cfg.FS, cfg.Dir, cfg.Log)
@@ -193,6 +196,7 @@ func (a *Archive) Run(ctx context.Context) {
 	running.Go(func() { a.scrub(ctx) })
 	running.Go(func() { a.keepLease(ctx) })
 	running.Go(func() { a.storeStatements(ctx) })
+	running.Go(func() { a.watchForHandover(ctx) })
 	for warnings := newWarnings(); a.askDirectory(&wire.ArchivesRequest{}) != nil; {
 		warnings.Do(func() { a.cfg.Log.Warn("waiting for a sealer that knows this archive") })
 		a.admitReads()
@@ -207,6 +211,7 @@ func (a *Archive) Run(ctx context.Context) {
 	running.Go(func() { a.rereadWhenAsked(ctx) })
 	running.Go(func() { a.keepCharter(ctx) })
 	running.Go(func() { a.keepKey(ctx) })
+	running.Go(func() { a.keepRoots(ctx) })
 }
 
 // Close ends an Archive that no longer runs or serves.

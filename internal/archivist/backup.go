@@ -1,6 +1,7 @@
 package archivist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -191,6 +192,7 @@ func troubleOf(err error) wire.BackupTrouble {
 func (a *Archive) reviewBackup() wire.Backup {
 	d := a.directory.Load()
 	self, b, asGoodEnd := d.Find(a.cfg.Self), wire.Backup{InBucket: a.shelf.HasBucket()}, uint64(0)
+	b.Charter = *cmp.Or(a.charter.Load(), new(wire.Hash))
 	for _, value := range a.backups.tended.Range {
 		s := value.(standing)
 		b.End, asGoodEnd = max(b.End, s.end), max(asGoodEnd, s.end, s.idleEnd)

@@ -25,6 +25,11 @@ func (a *Archive) keepCharter(ctx context.Context) {
 	var readAt time.Time
 	a.backups.troubles.Store("the charter", errUnfinished)
 	a.persist(ctx, "the charter", func() error {
+		defer func() {
+			if last := a.charter.Swap(new(stored)); last == nil || *last != stored {
+				a.reportSoon() // An operator may be waiting.
+			}
+		}()
 		if time.Since(readAt) > scrubRest {
 			stored = wire.Hash{}
 			if last, err := a.shelf.Charter(ctx, a.key.Load()); err == nil {
@@ -51,7 +56,7 @@ func (a *Archive) keepCharter(ctx context.Context) {
 
 // askCharter returns the one that most sealers sign, or nil if that is the one with a hash.
 func (a *Archive) askCharter(have wire.Hash) (*wire.SignedCharter, error) {
-	request, seats := &wire.CharterRequest{Epoch: max(a.directory.Load().Epoch, 1) - 1, Have: have}, a.cfg.Sealers()
+	request, seats := &wire.CharterRequest{Epoch: wire.EpochsBack(a.directory.Load().Epoch, 1), Have: have}, a.cfg.Sealers()
 	byText, unchanged, failure := map[string]*wire.SignedCharter{}, 0, error(nil)
 	for _, seat := range seats {
 		reply, err := ask[*wire.SignedCharter](a, seat.ID, request)
@@ -64,6 +69,7 @@ func (a *Archive) askCharter(have wire.Hash) (*wire.SignedCharter, error) {
 		} else {
 			if same := byText[string(reply.Text)]; same != nil {
 				reply.Signatures = append(reply.Signatures, same.Signatures...)
+				reply.Appointment = append(reply.Appointment, same.Appointment...)
 			}
 			byText[string(reply.Text)], reply.Epoch = reply, request.Epoch
 			if _, failure = reply.Check(a.key.Load()); failure == nil {
@@ -95,13 +101,13 @@ func (a *Archive) keepKey(ctx context.Context) {
 		} else if !errors.Is(err, errUnfinished) {
 			return err
 		}
-		damaged, failed := a.scrubKey(ctx, entries)
+		damaged, failed := a.scrubFolder(ctx, objects.KeyPrefix(a.params.ID), entries)
 		return errors.Join(err, failed, a.storeKey(ctx, damaged))
 	}, func() { wait.For(ctx, scrubRest) })
 }
 
-// scrubKey returns the labels of the damaged files among a sample.
-func (a *Archive) scrubKey(ctx context.Context, entries []bucket.Entry) (map[string]bool, error) {
+// scrubFolder returns the labels of the damaged files among a sample.
+func (a *Archive) scrubFolder(ctx context.Context, folder string, entries []bucket.Entry) (map[string]bool, error) {
 	var bytes int64
 	for _, e := range entries {
 		bytes += e.Bytes
@@ -111,7 +117,7 @@ func (a *Archive) scrubKey(ctx context.Context, entries []bucket.Entry) (map[str
 		if !sample.Has(e.Name) {
 			continue
 		}
-		if _, err := objects.Read(ctx, a.shelf.Home(), objects.KeyPrefix(a.params.ID)+"/"+e.Name); errors.Is(err, objects.ErrDamaged) {
+		if _, err := objects.Read(ctx, a.shelf.Home(), folder+"/"+e.Name); errors.Is(err, objects.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 			a.lostObject(err)
 			damaged[objects.Label(e.Name)] = true
 		} else if err != nil {

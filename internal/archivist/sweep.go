@@ -78,7 +78,7 @@ func (a *Archive) sweepRemoved(ctx context.Context) error {
 	if !a.shelf.HasBucket() || a.expiredBefore.Load() == 0 {
 		return nil
 	}
-	others, failure := objects.Shelves(ctx, a.shelf.Home(), a.params.ID)
+	others, failure := objects.Shelves(ctx, a.shelf.Home(), objects.LastLog(a.key.Load()))
 	for id, shelf := range others {
 		// An archive that has just joined is not in an old list.
 		if a.directory.Load().Find(id) != nil || a.askDirectory(&wire.ArchivesRequest{}) != nil || a.directory.Load().Find(id) != nil {

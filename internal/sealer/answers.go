@@ -159,6 +159,10 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (reply 
 	switch r := request.(type) {
 	case *wire.ArchiveReport:
 		return s.answerReport(p, from, r)
+	case *wire.RootsRequest:
+		if from.IsArchive() {
+			return s.chronicler.AnswerRoots(r), nil
+		}
 	case *wire.CharterRequest:
 		if from.IsArchive() {
 			return s.archiving.SignCharter(p.State, r)

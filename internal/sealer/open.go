@@ -198,14 +198,14 @@ func (s *Sealer) openLog(env machine.Env, key *verify.RegistryKey, fs vfs.FS, di
 	return err
 }
 
-// isForeign reports whether a snapshot names another registry than key does. Restore judges one that names none.
+// isForeign reports whether a snapshot names another registry or root log than key does. Restore judges one that names none.
 func isForeign(key *verify.RegistryKey, snapshot []byte) bool {
 	var state ledger.State
 	if codec.Decode(snapshot, &state) != nil {
 		return false
 	}
 	named, err := verify.ParseRegistryKey(state.RegistryKey)
-	return err == nil && named.Params().ID != key.Params().ID
+	return err == nil && (named.ID() != key.ID() || named.Log() != key.Log())
 }
 
 func (c *Config) check() (*verify.RegistryKey, error) {

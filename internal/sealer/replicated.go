@@ -131,7 +131,7 @@ func (r *replicated) Lacks(entries, signedRoots [][]byte) bool {
 }
 
 func (r *replicated) HasSealed(entries [][]byte) bool {
-	return keepers.EpochAfter(r.ledger.Epoch, entries) > 0
+	return wire.IsSealed(keepers.EpochAfter(r.ledger.Epoch, entries))
 }
 
 func (r *replicated) Upgrade(entries [][]byte) ([]byte, error) {

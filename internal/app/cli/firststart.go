@@ -92,7 +92,7 @@ func endFirstStarts(ctx context.Context, dir string, config client.Config) error
 	}
 	defer c.Close()
 	for {
-		if _, err := c.Root(ctx, client.MinEpoch(1)); err == nil {
+		if _, err := c.Root(ctx, client.MinEpoch(key.Log()*verify.LogEpochs+1)); err == nil {
 			return registry.EndFirstStarts(dir, key)
 		} else if !wait.For(ctx, rootLookout/4) {
 			return nil

@@ -31,6 +31,7 @@ type initFlags struct {
 	dir, machinesPath string
 	each              registry.Machine
 	sealers           int
+	restore           restoreFlags
 }
 
 func initCommand(a *app) *cobra.Command {
@@ -43,9 +44,13 @@ func initCommand(a *app) *cobra.Command {
 			"A host is in one failure domain, except localhost, 127.0.0.1 and ::1, which are for trials. In\n" +
 			"--machines, an empty domain is that of the host's other lines, or else the host itself. An empty\n" +
 			"site is that of the domain's other lines, or else the only site. With several sites, each domain\n" +
-			"must name its own.",
-		Example: "  shardroot init --dir reg 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5",
-		RunE:    func(cmd *cobra.Command, hosts []string) error { return a.runInit(cmd, &f, hosts) },
+			"must name its own.\n\n" +
+			"With --from, it restores the registry that --config names, under the same key, after the loss of its cluster.\n" +
+			"That declares every epoch after the backup's last one lost. It needs room for twice the records in FOLDER, and\n" +
+			"can be run again if it is interrupted. " + bucketHelp,
+		Example: "  shardroot init --dir reg 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5\n" +
+			"  shardroot --config old/reader.json init --dir new --from s3://backups/registry --recovery-key k1 a.example b.example c.example",
+		RunE: func(cmd *cobra.Command, hosts []string) error { return a.runInit(cmd, &f, hosts) },
 	}
 	defaults := registry.DefaultSpec()
 	defaults.Shards, defaults.Slots = initShards, initSlots
@@ -56,6 +61,7 @@ func initCommand(a *app) *cobra.Command {
 	flags.IntVar(&f.each.Nodes, "nodes-per-machine", 1, "node processes on each machine")
 	flags.IntVar(&f.each.Port, "port", registry.DefaultPort, "each machine's first port")
 	flags.IntVar(&f.sealers, "sealers", initSealers, "sealers, one to a machine; 3 if there are under 5 machines")
+	f.restore.add(a, cmd)
 	return cmd
 }
 
@@ -63,7 +69,9 @@ func (a *app) runInit(cmd *cobra.Command, f *initFlags, hosts []string) error {
 	if f.dir == "" || (len(hosts) == 0) == (f.machinesPath == "") {
 		return usageErrorf("init needs --dir, and either hosts or --machines")
 	}
-	if err := f.readMachines(hosts); err != nil {
+	if err := f.restore.check(cmd); err != nil {
+		return err
+	} else if err := f.readMachines(hosts); err != nil {
 		return err
 	}
 	if err := f.placeSealers(cmd.Flags().Changed("sealers")); err != nil {
@@ -74,6 +82,9 @@ func (a *app) runInit(cmd *cobra.Command, f *initFlags, hosts []string) error {
 	}
 	if err := f.Validate(); err != nil {
 		return withCode(exitUsage, err)
+	}
+	if f.restore.from != "" {
+		return a.initFrom(cmd, f)
 	}
 	domains, sites, err := f.Places()
 	if err != nil {
@@ -86,10 +97,7 @@ func (a *app) runInit(cmd *cobra.Command, f *initFlags, hosts []string) error {
 		return err
 	}
 
-	folders := make([]string, len(f.Machines))
-	for i := range folders {
-		folders[i] = f.MachineDir(f.dir, i)
-	}
+	folders := f.folders()
 	keyHolder := folders[slices.IndexFunc(f.Machines, hasSealer)]
 	id, config := key.ID(), filepath.Join(f.dir, registry.ClientFile)
 	parties, trust := 1, onePartyWarning
@@ -108,6 +116,13 @@ func (a *app) runInit(cmd *cobra.Command, f *initFlags, hosts []string) error {
 		"Keep %s secret: it issues every certificate.\n\n%s",
 		f.Shards, key.Params().Shards(), key.Params().Slots(), len(folders), domains, sites, filepath.Dir(keyHolder),
 		config, filepath.Join(f.dir, registry.AuthorityFile), trust)
+}
+
+func (f *initFlags) folders() (all []string) {
+	for i := range f.Machines {
+		all = append(all, f.MachineDir(f.dir, i))
+	}
+	return all
 }
 
 func hasSealer(m registry.Machine) bool { return m.Sealers != 0 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,7 +62,13 @@ func (a *app) operatorWithin(ctx context.Context, cmd *cobra.Command) (*operator
 		return nil, err
 	}
 	a.lookOutForRoot(config)
-	return operator.Open(ctx, config, credential)
+	op, err := operator.Open(ctx, config, credential)
+	if err == nil {
+		op.NotBackedUp = sync.OnceFunc(func() {
+			a.warn("the archives have not backed this change up, so a restore would lose it; 'shardroot recovery-key list' says when they have")
+		})
+	}
+	return op, err
 }
 
 // amend commits one change, and returns the newest epoch at that moment.

@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/internal/tools/backup"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file runs an archive, and what nodes and sealers do for archives beside their loops.
@@ -61,7 +62,7 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 		ObjectsDir: filepath.Join(data, objectsDir), Bucket: store,
 		MemoryBytes: p.liveBytes(), Cores: p.Cores, Files: openfiles.Node().StoreFiles, Log: p.Log,
 		Call: p.env.Call, Learn: p.env.Learn, Sealers: p.gate.seats.Seats, Fail: p.env.Fail, Fits: p.archiveFits,
-		Lost: p.Lost, Uptime: p.env.Uptime,
+		Lost: p.Lost, Uptime: p.env.Uptime, HandedOver: func(key *verify.RegistryKey) { p.tellOfHandover(ctx, key) },
 		Hear: func(word *wire.Introduction) { _ = p.env.seated(p.gate.seats.Hear(word)) }, // It may be an old one.
 	})
 	if err != nil {

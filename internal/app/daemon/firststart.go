@@ -31,7 +31,7 @@ func (f *firstStart) get() wire.FirstStart { return wire.FirstStart(f.state.Load
 // watch follows the folder until the sealer has sealed an epoch, and then ends the right there for good.
 func (f *firstStart) watch(ctx context.Context, log *slog.Logger, epoch func() uint64) {
 	for f.get() != wire.FirstStartOver && wait.For(ctx, firstStartPoll) {
-		if epoch() == 0 {
+		if !wire.IsSealed(epoch()) {
 			f.state.Store(uint32(f.folder.FirstStart(time.Now())))
 			continue
 		}

@@ -99,6 +99,9 @@ func (p *process) keepPast(ctx context.Context, service *reads.Service) {
 }
 
 func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler, error) {
+	if p.IsHandedOver() {
+		p.stopAfterHandover()
+	}
 	signer, err := p.Signer()
 	if err != nil {
 		return nil, nil, err

@@ -46,6 +46,8 @@ const (
 type Operator struct {
 	tls *tls.Config
 	key wire.Hash
+	// NotBackedUp, unless nil, is called for a change that a restore might lose.
+	NotBackedUp func()
 
 	mu      sync.Mutex
 	sealers []wire.PeerInfo
@@ -144,6 +146,9 @@ func (o *Operator) Amend(ctx context.Context, a wire.Amendment) (epoch uint64, e
 	o.mu.Lock()
 	o.sealers = slices.Clone(done.Sealers)
 	o.mu.Unlock()
+	if done.NotBackedUp && o.NotBackedUp != nil {
+		o.NotBackedUp()
+	}
 	if done.Wait > 0 && !wait.For(ctx, done.Wait) {
 		return 0, fmt.Errorf("the change is committed, but may not have taken effect everywhere: %w", ctx.Err())
 	}

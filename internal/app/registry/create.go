@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/keyshare"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -62,6 +63,25 @@ type founding struct {
 }
 
 func (f *founding) write(ctx context.Context, progress func(done, total int)) error {
+	f.listProcesses()
+	if err := f.writeOpeningKey(ctx, progress); err != nil {
+		return err
+	}
+	// Each shard starts with one empty page in slot 0.
+	if err := f.commitPages(ctx, nil, func(s *wire.ShardState) []commitment.Change {
+		return []commitment.Change{{Value: page.Digest(f.manifest.Params, s.Shard, 0, &page.Page{Lo: s.Lo, Hi: s.Hi})}}
+	}); err != nil {
+		return err
+	}
+	for _, step := range []func() error{f.shareOpeningKey, f.dealOpeningKey, f.writeSigners, f.writeAuthority, f.writeSealerDisks, f.finish} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *founding) listProcesses() {
 	for i, peers := range f.peers {
 		machineDir := f.spec.MachineDir(f.dir, i)
 		for _, info := range peers {
@@ -73,18 +93,10 @@ func (f *founding) write(ctx context.Context, progress func(done, total int)) er
 			}
 		}
 	}
-	if err := f.writeOpeningKey(ctx, progress); err != nil {
-		return err
-	}
-	if err := f.commitEmptyPages(ctx); err != nil {
-		return err
-	}
-	for _, step := range []func() error{f.shareOpeningKey, f.dealOpeningKey, f.writeSigners, f.writeCredentials, f.writeSealerDisks} {
-		if err := step(); err != nil {
-			return err
-		}
-	}
-	// Everything is durable before the file that marks the registry as whole.
+}
+
+// finish makes everything durable, and then writes the file that marks the registry as whole.
+func (f *founding) finish() error {
 	if err := syncTree(f.dir); err != nil {
 		return err
 	}
@@ -95,22 +107,24 @@ func (f *founding) write(ctx context.Context, progress func(done, total int)) er
 
 // writeOpeningKey puts the whole key in the first sealer's folder.
 func (f *founding) writeOpeningKey(ctx context.Context, progress func(done, total int)) (err error) {
-	dir := f.sealers[0].Path(KeyDir)
-	if f.spec.Key == nil {
-		params := scheme.Params{Shape: f.shape}
-		rand.Read(params.ID[:])
-		f.manifest, err = setup.Generate(ctx, vfs.Default, dir, params, progress)
-		return err
+	if key := f.spec.Key; key != nil {
+		return f.copyOpeningKey(ctx, setup.NewFolder(vfs.Default, key.Dir, key.Manifest, nil).Piece, progress)
 	}
+	params := scheme.Params{Shape: f.shape}
+	rand.Read(params.ID[:])
+	f.manifest, err = setup.Generate(ctx, vfs.Default, f.sealers[0].Path(KeyDir), params, progress)
+	return err
+}
+
+// copyOpeningKey does so with the Spec's key. Copying slice by slice checks each against the manifest.
+func (f *founding) copyOpeningKey(ctx context.Context, source setup.Fetch, progress func(done, total int)) error {
+	dir := f.sealers[0].Path(KeyDir)
 	f.manifest = f.spec.Key.Manifest
-	// Copying slice by slice checks each against the manifest.
-	source := setup.NewFolder(vfs.Default, f.spec.Key.Dir, f.manifest, nil)
-	copied := setup.NewFolder(vfs.Default, dir, f.manifest, source.Piece)
-	err = setup.EachShard(ctx, f.shape.Shards(), progress, func(shard uint32) error {
+	copied := setup.NewFolder(vfs.Default, dir, f.manifest, source)
+	if err := setup.EachShard(ctx, f.shape.Shards(), progress, func(shard uint32) error {
 		_, err := copied.Slice(shard)
 		return err
-	})
-	if err != nil {
+	}); err != nil {
 		return fmt.Errorf("copy the opening key: %w", err)
 	}
 	return setup.WriteManifest(vfs.Default, dir, f.manifest)
@@ -151,13 +165,20 @@ func (f *founding) dealOpeningKey() error {
 	return nil
 }
 
-// writeSigners makes the sealers' signing keys, which complete the registry key.
-func (f *founding) writeSigners() (err error) {
-	public := make([]ed25519.PublicKey, len(f.sealers))
-	for i, p := range f.sealers {
-		if public[i], err = p.NewSigner(); err != nil {
-			return err
-		}
+// newSigners makes the sealers' signing keys.
+func (f *founding) newSigners() (public []ed25519.PublicKey, err error) {
+	public = make([]ed25519.PublicKey, len(f.sealers))
+	for i := 0; i < len(public) && err == nil; i++ {
+		public[i], err = f.sealers[i].NewSigner()
+	}
+	return public, err
+}
+
+// writeSigners completes the registry key with those.
+func (f *founding) writeSigners() error {
+	public, err := f.newSigners()
+	if err != nil {
+		return err
 	}
 	if f.key, err = verify.NewRegistryKey(f.manifest.Params, f.manifest.VerifyingKey, public); err != nil {
 		return err
@@ -178,13 +199,16 @@ func (f *founding) writeSealerDisks() error {
 	return nil
 }
 
-// commitEmptyPages gives each founding shard its commitment: one empty page in slot 0.
-func (f *founding) commitEmptyPages(ctx context.Context) error {
-	const shardsPerCheck = 128
+// commitPages gives each founding shard the commitment of its pages, which come by ascending slot.
+func (f *founding) commitPages(ctx context.Context, progress func(done, total int), pages func(*wire.ShardState) []commitment.Change) error {
+	shardsPerCheck := 128
+	if f.genesis.Restored != nil {
+		shardsPerCheck = 1 // Each has many pages, and so much of its slice in memory.
+	}
 	keys := setup.NewFolder(vfs.Default, f.sealers[0].Path(KeyDir), f.manifest, nil)
 	groups := slices.Collect(slices.Chunk(f.genesis.Shards, shardsPerCheck))
 	f.genesis.Terms = make([][]commitment.Point, len(f.genesis.Shards))
-	return setup.EachShard(ctx, len(groups), nil, func(group uint32) error {
+	return setup.EachShard(ctx, len(groups), progress, func(group uint32) error {
 		shards, budget := groups[group], commitment.NewBudget(math.MaxInt32)
 		jobs := make([]commitment.Job, len(shards))
 		for i, s := range shards {
@@ -192,12 +216,11 @@ func (f *founding) commitEmptyPages(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			digest := page.Digest(f.manifest.Params, s.Shard, 0, &page.Page{Lo: s.Lo, Hi: s.Hi})
-			jobs[i] = commitment.Job{Prover: commitment.NewProver(slice, budget), Values: commitment.Vector{}.With([]commitment.Change{{Value: digest}})}
+			jobs[i] = commitment.Job{Prover: commitment.NewProver(slice, budget), Values: commitment.Vector{}.With(pages(&s))}
 		}
 		reports, err := commitment.Prepare(jobs)
 		for i, report := range reports {
-			shards[i].Data, f.genesis.Terms[shards[i].Shard] = report.Data, report.Terms
+			shards[i].Data, f.genesis.Terms[int(group)*shardsPerCheck+i] = report.Data, report.Terms
 		}
 		return err
 	})

@@ -23,20 +23,25 @@ const (
 	maxSeeds = 16
 )
 
-// writeCredentials makes the authority, and every file that holds one of its certificates.
-func (f *founding) writeCredentials() error {
+// writeAuthority makes the authority, and the credentials.
+func (f *founding) writeAuthority() error {
 	pair, err := pki.NewAuthority()
 	if err != nil {
 		return err
 	}
-	authority, err := pki.ParseAuthority(pair.PEM())
+	return f.writeCredentials(pair.PEM(), founderName, client.Config{})
+}
+
+// writeCredentials writes every file that holds one of an authority's certificates. The configs start from reader.
+func (f *founding) writeCredentials(authorityPEM []byte, founder string, reader client.Config) error {
+	authority, err := pki.ParseAuthority(authorityPEM)
 	if err != nil {
 		return err
 	}
 	if err := f.writeIdentities(authority); err != nil {
 		return err
 	}
-	publisher, err := authority.Issue(pki.Identity{Role: pki.Publisher, Name: founderName}, pki.DefaultLifetime)
+	publisher, err := authority.Issue(pki.Identity{Role: pki.Publisher, Name: founder}, pki.DefaultLifetime)
 	if err != nil {
 		return err
 	}
@@ -47,17 +52,17 @@ func (f *founding) writeCredentials() error {
 		}
 		f.genesis.Unsigned = [][]byte{cert.Raw}
 	}
-	operator, err := authority.Issue(pki.Identity{Role: pki.Operator, Name: founderName}, pki.DefaultLifetime)
+	operator, err := authority.Issue(pki.Identity{Role: pki.Operator, Name: founder}, pki.DefaultLifetime)
 	if err != nil {
 		return err
 	}
-	reader := client.Config{RegistryKey: f.genesis.RegistryKey, Seeds: f.seeds(), CA: string(pair.Certificate)}
+	reader.RegistryKey, reader.Seeds, reader.CA = f.genesis.RegistryKey, f.seeds(), string(authority.Certificate())
 	writer := reader
 	writer.Certificate, writer.Key = string(publisher.Certificate), string(publisher.Key)
 	path := func(name string) string { return filepath.Join(f.dir, name) }
 	return errors.Join(
-		userfile.Write(path(AuthorityFile), pair.PEM(), 0o600),
-		userfile.Write(path(CAFile), pair.Certificate, 0o644),
+		userfile.Write(path(AuthorityFile), authorityPEM, 0o600),
+		userfile.Write(path(CAFile), authority.Certificate(), 0o644),
 		userfile.Write(path(PublisherFile), publisher.PEM(), 0o600),
 		userfile.Write(path(OperatorFile), operator.PEM(), 0o600),
 		reader.Save(path(ReaderFile)),

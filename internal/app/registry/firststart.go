@@ -24,12 +24,14 @@ const (
 	// startedFile says, by being there, that the registry has had a root. It is in sealers' folders,
 	// and in the registry's own once all the sealers' folders in that have it.
 	startedFile = "started"
+	// handedOverFile says, by being there, that a sealer has been shown the end of its root log.
+	handedOverFile = "handed-over"
 	// FirstStartLife is how long a right to a first start lasts.
 	FirstStartLife = 24 * time.Hour
 )
 
 // ErrStarted refuses a right to a first start in a folder that knows of a root.
-var ErrStarted = errors.New("this registry has had a root, and a second start would give its epochs two: restore an export into a new registry")
+var ErrStarted = errors.New("this registry has had a root, and a second start would give its epochs two: restore it from its backup")
 
 // FirstStart returns what a sealer's folder says of a first start at the given time. What cannot be read allows none.
 func (p *Process) FirstStart(now time.Time) wire.FirstStart {
@@ -91,7 +93,7 @@ func EndFirstStarts(dir string, key *verify.RegistryKey) error {
 		if err != nil {
 			continue // It cannot start either.
 		}
-		if own, err := verify.ParseRegistryKey(p.Settings.RegistryKey); err != nil || own.ID() != key.ID() {
+		if own, err := verify.ParseRegistryKey(p.Settings.RegistryKey); err != nil || own.ID() != key.ID() || own.Log() > key.Log() {
 			return nil
 		}
 		if err := p.EndFirstStart(); err != nil {
@@ -99,4 +101,18 @@ func EndFirstStarts(dir string, key *verify.RegistryKey) error {
 		}
 	}
 	return markStarted(dir)
+}
+
+// ErrHandedOver ends a sealer whose registry has gone on without it.
+var ErrHandedOver = errors.New("the registry has been restored on another cluster, so whatever this one seals is lost; delete its folders")
+
+// MarkHandedOver records that in a sealer's folder.
+func (p *Process) MarkHandedOver() error {
+	return userfile.Replace(p.Path(handedOverFile), []byte(ErrHandedOver.Error()+"\n"), 0o644)
+}
+
+// IsHandedOver reports whether MarkHandedOver has been called.
+func (p *Process) IsHandedOver() bool {
+	_, err := os.Lstat(p.Path(handedOverFile))
+	return err == nil
 }

@@ -31,7 +31,7 @@ const (
 	// DataDir holds everything that the process stores.
 	DataDir = "data"
 	// RestoreDir is where an operator puts parts of an export, for a node whose
-	// shards have lost every replica.
+	// shards have lost every replica. Restore puts the base files there.
 	RestoreDir = "restore"
 )
 

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // The folders of a run, and of a registry.
@@ -22,14 +23,21 @@ const (
 	// registryFolder lies beside an archive's runs.
 	registryFolder = "registry"
 	keyFolder      = "key"
-	// rootLog is the number of the only root log that this release knows. A later one gets a folder of its own.
-	rootLog = "0"
 )
 
 func registryPrefix(id [32]byte) string { return hex.EncodeToString(id[:8]) }
 
-// logPrefix returns the folder in which a registry's archives each have their own.
-func logPrefix(id [32]byte) string { return registryPrefix(id) + "/" + rootLog }
+// A Log names one of a registry's root logs, which each have a cluster of their own.
+type Log struct {
+	Registry [32]byte
+	Number   uint64
+}
+
+// LastLog returns the one that a key ends with.
+func LastLog(key *verify.RegistryKey) Log { return Log{key.ID(), key.Log()} }
+
+// prefix returns the folder in which the log's archives each have their own.
+func (l Log) prefix() string { return fmt.Sprint(registryPrefix(l.Registry), "/", l.Number) }
 
 // KeyPrefix returns the folder of a registry's opening key, which its archives share.
 func KeyPrefix(id [32]byte) string { return registryPrefix(id) + "/" + keyFolder }

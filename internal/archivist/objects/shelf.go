@@ -46,17 +46,17 @@ type Shelf struct {
 
 // NewShelf returns an archive's. Its runs are written to a folder on its own disk. With
 // a bucket that folder is only an outbox, and the bucket is their home. Either may be nil.
-func NewShelf(folder, inBucket bucket.Store, registry [32]byte, archive wire.Peer) *Shelf {
-	return &Shelf{stores: [...]bucket.Store{folder, inBucket}, prefix: logPrefix(registry) + "/" + archive.String()}
+func NewShelf(folder, inBucket bucket.Store, log Log, archive wire.Peer) *Shelf {
+	return &Shelf{stores: [...]bucket.Store{folder, inBucket}, prefix: log.prefix() + "/" + archive.String()}
 }
 
-// Shelves returns those of all the archives that have written to a store.
-func Shelves(ctx context.Context, store bucket.Store, registry [32]byte) (map[wire.Peer]*Shelf, error) {
-	entries, err := store.List(ctx, logPrefix(registry))
+// Shelves returns those of all of a log's archives that have written to a store.
+func Shelves(ctx context.Context, store bucket.Store, log Log) (map[wire.Peer]*Shelf, error) {
+	entries, err := store.List(ctx, log.prefix())
 	all := map[wire.Peer]*Shelf{}
 	for _, e := range entries {
 		if id, err := wire.ParsePeer(e.Name); err == nil && id.IsArchive() {
-			all[id] = NewShelf(nil, store, registry, id)
+			all[id] = NewShelf(nil, store, log, id)
 		}
 	}
 	return all, err

@@ -51,7 +51,7 @@ func newOnePageOn(t *testing.T, files vfs.FS, dir string) *onePage {
 		}
 		return nil
 	}))
-	p.cfg = Config{FS: disk, Dir: dir, Shelf: objects.NewShelf(bucket.NewFolder(disk, dir+"/objects"), nil, params.ID, wire.Archive(1)), Params: params, MemoryBytes: 64 << 20, Files: 256, Log: slog.Default(), Fail: func(err error) { panic(err) }}
+	p.cfg = Config{FS: disk, Dir: dir, Shelf: objects.NewShelf(bucket.NewFolder(disk, dir+"/objects"), nil, objects.Log{Registry: params.ID}, wire.Archive(1)), Params: params, MemoryBytes: 64 << 20, Files: 256, Log: slog.Default(), Fail: func(err error) { panic(err) }}
 	s, err := Open(p.cfg)
 	p.must(err)
 	p.Writer, err = s.Create(0)

@@ -63,7 +63,7 @@ func (d Date) IsFarBefore(idEpoch uint64) bool {
 
 // IsAging reports whether a request id of that epoch has used half its life. A later deadline might close only after its end.
 func (d Date) IsAging(idEpoch uint64) bool {
-	if d.OldestID == 0 {
+	if d.OldestID == verify.LogStart(d.Epoch) {
 		return idEpoch+youngIDSpans*d.Span() < d.Epoch
 	}
 	return idEpoch < d.OldestID+(d.Epoch-d.OldestID)/2

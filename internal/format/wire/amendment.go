@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // An Amendment is a change to the sealers' state that no node's report causes.
@@ -47,6 +49,28 @@ type Amendment struct {
 	// AllowMerges lets shards merge, for good. The leader then sets IDSeals to Settings.NoticedSeals.
 	AllowMerges bool
 	IDSeals     uint64
+	Appoint     *Appointment
+}
+
+// An Appointment replaces the recovery keys, perhaps with none.
+type Appointment struct{ Keys []ed25519.PublicKey }
+
+// Walk implements codec.Walker.
+func (a *Appointment) Walk(c *codec.C) { WalkKeys(c, &a.Keys) }
+
+// Equal reports whether it names just those keys, in that order.
+func (a *Appointment) Equal(keys []ed25519.PublicKey) bool {
+	return verify.RecoveryHash(a.Keys) == verify.RecoveryHash(keys)
+}
+
+// WalkKeys walks a list of Ed25519 keys.
+func WalkKeys(c *codec.C, keys *[]ed25519.PublicKey) {
+	codec.Each(c, keys, func(c *codec.C, key *ed25519.PublicKey) {
+		if c.Decoding() {
+			*key = make([]byte, ed25519.PublicKeySize)
+		}
+		c.Fixed(*key)
+	})
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
@@ -107,6 +131,7 @@ func (a *Amendment) WalkFirst(c *codec.C) {
 	codec.Optional(c, &a.Consent)
 	if release.Six.In(c) {
 		codec.Optional(c, &a.Parting)
+		codec.Optional(c, &a.Appoint)
 	}
 }
 

@@ -184,6 +184,8 @@ type Backup struct {
 	// Age is for how long the registry may have sealed writes that they lack.
 	Age     time.Duration
 	Trouble BackupTrouble
+	// Charter is the hash of the one that they have, or zero.
+	Charter Hash
 }
 
 // Walk implements codec.Walker.
@@ -192,6 +194,7 @@ func (b *Backup) Walk(c *codec.C) {
 	codec.Uint(c, &b.End)
 	codec.Int(c, &b.Age)
 	codec.Uint(c, &b.Trouble)
+	b.Charter.Walk(c)
 }
 
 // A BackupTrouble is what keeps a backup from being whole and new. Anyone may see it, so the details are only in the archive's log.

@@ -347,3 +347,8 @@ func (s *SplitOff) wellFormed() bool { return s.To != 0 && len(s.At) > 0 && len(
 func ChildPosition(parent Position, child uint32, firstSeq uint64) Position {
 	return Position{max(parent.Seq, firstSeq), sha256.Sum256(binary.BigEndian.AppendUint32(parent.Hash[:], child))}
 }
+
+// RestoredPosition returns a shard's cut in the first epoch after a hand-over. It stands for one batch with all its records.
+func RestoredPosition(epoch uint64, shard uint32) Position {
+	return Position{1, sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte("restored"), epoch), shard))}
+}

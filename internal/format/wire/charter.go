@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -29,6 +31,22 @@ type Charter struct {
 	Revoked   []Revocation
 	Unsigned  [][]byte // the certificates whose writes need no signature
 	Histories Histories
+
+	RecoveryKeys []ed25519.PublicKey
+}
+
+// Hash returns the SHA-256 of the charter's encoding.
+func (r *Charter) Hash() Hash { return sha256.Sum256(codec.Append(nil, r)) }
+
+// Follow returns key with the charter's successions.
+func (r *Charter) Follow(key *verify.RegistryKey) (*verify.RegistryKey, error) {
+	named, err := verify.ParseRegistryKey(r.RegistryKey)
+	if err != nil {
+		return nil, err
+	} else if named.Fingerprint() != key.Fingerprint() {
+		return nil, errors.New("the charter is another registry's")
+	}
+	return key.Follow(named.Successions())
 }
 
 // Walk implements codec.Walker.
@@ -44,6 +62,7 @@ func (r *Charter) Walk(c *codec.C) {
 	codec.List(c, &r.Revoked)
 	codec.Each(c, &r.Unsigned, (*codec.C).Bytes)
 	r.Histories.Walk(c)
+	WalkKeys(c, &r.RecoveryKeys)
 }
 
 // A CharterRequest asks a sealer to sign the Charter as it has it, which must be as of an epoch or later.
@@ -64,6 +83,8 @@ type SignedCharter struct {
 	Epoch      uint64
 	Text       []byte // an encoded Charter
 	Signatures []Signature
+	// Appointment has the signatures for its recovery keys, by the last sealers of its registry key.
+	Appointment []Signature
 }
 
 // Walk implements codec.Walker.
@@ -71,34 +92,59 @@ func (s *SignedCharter) Walk(c *codec.C) {
 	codec.Uint(c, &s.Epoch)
 	c.Bytes(&s.Text)
 	codec.List(c, &s.Signatures)
+	codec.List(c, &s.Appointment)
 }
 
 // Message returns what the sealers sign. Its first line keeps it from passing for anything else that they do.
 func (s *SignedCharter) Message(key *verify.RegistryKey) []byte {
-	return fmt.Appendf(nil, "shardroot charter 1\n%s\n%d\n%x\n", key.Origin(), s.Epoch, sha256.Sum256(s.Text))
+	return fmt.Appendf(nil, "shardroot charter 1\n%s\n%d\n%x\n", key.OriginAt(s.Epoch), s.Epoch, sha256.Sum256(s.Text))
 }
 
-// Check returns the Charter if most sealers have signed it. It follows any successions in it.
+// Sign adds a sealer's signatures of the charter that is its Text. They are sound only for a state that is committed.
+func (s *SignedCharter) Sign(charter *Charter, private ed25519.PrivateKey) error {
+	key, err := verify.ParseRegistryKey(charter.RegistryKey)
+	if err != nil {
+		return err
+	}
+	seat := slices.IndexFunc(key.Sealers(s.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(private.Public()) })
+	if seat < 0 {
+		return rootlog.ErrNotSealer
+	}
+	s.Signatures = append(s.Signatures, Signature{Sealer: uint8(seat), Bytes: [ed25519.SignatureSize]byte(ed25519.Sign(private, s.Message(key)))})
+	if signature, err := rootlog.SignAppointment(key, private, charter.RecoveryKeys); err == nil && len(charter.RecoveryKeys) > 0 {
+		s.Appointment = append(s.Appointment, Signature(signature))
+	}
+	return nil
+}
+
+// inOrder returns signatures as package verify takes them.
+func inOrder(signatures []Signature) (sorted []verify.Signature) {
+	for _, s := range signatures {
+		sorted = append(sorted, verify.Signature(s))
+	}
+	return rootlog.Sorted(sorted)
+}
+
+// Appointed returns the Appointment as a hand-over has it.
+func (s *SignedCharter) Appointed() []verify.Signature { return inOrder(s.Appointment) }
+
+// Check returns the Charter if most sealers have signed it, and for any recovery keys in it. It follows its successions.
 func (s *SignedCharter) Check(key *verify.RegistryKey) (*Charter, error) {
 	charter := new(Charter)
 	if err := codec.Decode(s.Text, charter); err != nil {
 		return nil, err
 	}
-	named, err := verify.ParseRegistryKey(charter.RegistryKey)
-	if err == nil {
-		key, err = key.Follow(named.Successions())
-	}
+	key, err := charter.Follow(key)
 	if err != nil {
 		return nil, err
+	} else if err := key.CheckSigned(s.Epoch, s.Message(key), inOrder(s.Signatures)); err != nil {
+		return nil, fmt.Errorf("too few sealers have signed the charter: %w", err)
+	} else if len(charter.RecoveryKeys) == 0 {
+		return charter, nil
 	}
-	sealers, message, signed := key.Sealers(s.Epoch), s.Message(key), map[uint8]bool{}
-	for _, signature := range s.Signatures[:min(len(s.Signatures), 2*MaxSealers)] {
-		if int(signature.Sealer) < len(sealers) && ed25519.Verify(sealers[signature.Sealer], message, signature.Bytes[:]) {
-			signed[signature.Sealer] = true
-		}
-	}
-	if len(signed) <= len(sealers)/2 {
-		return nil, errors.New("too few sealers have signed the charter")
+	own, _ := verify.ParseRegistryKey(charter.RegistryKey) // It has just passed.
+	if err := own.CheckAppointment(charter.RecoveryKeys, s.Appointed()); err != nil {
+		return nil, err
 	}
 	return charter, nil
 }

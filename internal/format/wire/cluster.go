@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // A Peer names a node, a sealer or an archive. Zero is nobody.
@@ -192,7 +193,7 @@ type ShardState struct {
 	SplitTo uint32
 
 	// Cut is the newest sealed state. A founding shard starts at the zero
-	// Position with the commitment of one empty page in slot 0.
+	// Position with the commitment of one empty page in slot 0, or after a hand-over at RestoredPosition.
 	Cut      Position
 	Data     bn254.G1Affine // D_s at Cut
 	CutEpoch uint64         // the epoch that sealed Cut
@@ -340,4 +341,12 @@ type Genesis struct {
 	Merges bool
 	// Format is the registry's first. Zero means the newest.
 	Format release.Format
+	// Restored is nil unless the registry key ends with a hand-over. The shards then have the numbers and the data of its base.
+	Restored *Restored
+}
+
+// Restored is what a new root log takes over from the earlier ones.
+type Restored struct {
+	Base *verify.SignedRoot // checked, and under the checkpoint that ends with it
+	Charter
 }

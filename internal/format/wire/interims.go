@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // Spans of time are counted in regular seals. Interim ones come between those, and take no time.
@@ -76,12 +77,12 @@ func (list *Interims) walkRuns(c *codec.C) {
 }
 
 // Back returns the earliest epoch from which no more than the given number of regular seals
-// lead to epoch. The list must be complete from there on.
+// lead to epoch, within its root log. The list must be complete from there on.
 func (list Interims) Back(epoch, seals uint64) uint64 {
 	from, list := epoch-min(epoch, seals), list[:len(list)-len(list.From(epoch+1))]
 	// Each interim seal that is passed on the way back adds a step.
 	passed := sort.Search(len(list), func(i int) bool { return list[len(list)-1-i]+uint64(i) < from })
-	return from - min(from, uint64(passed))
+	return max(from-min(from, uint64(passed)), verify.LogStart(epoch))
 }
 
 // From returns those from an epoch on.
@@ -89,3 +90,11 @@ func (list Interims) From(epoch uint64) Interims {
 	i, _ := slices.BinarySearch(list, epoch)
 	return list[i:]
 }
+
+// EpochsBack returns the epoch that is so many before another, or else the first of its root log.
+func EpochsBack(epoch, epochs uint64) uint64 {
+	return epoch - min(epoch-verify.LogStart(epoch), epochs)
+}
+
+// IsSealed reports whether a seal made an epoch. The first of each root log is the state that it was founded with.
+func IsSealed(epoch uint64) bool { return epoch != verify.LogStart(epoch) }

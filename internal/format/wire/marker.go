@@ -30,6 +30,8 @@ func (a *Amendment) subject() string {
 		return fmt.Sprint("invitation", a.Invite.Digest)
 	case a.Archive != nil && a.Archive.Retain != nil:
 		return "retention"
+	case a.Appoint != nil:
+		return "recovery keys"
 	case a.History != nil:
 		return "history " + a.History.Prefix
 	}

@@ -201,7 +201,7 @@ func (n *Notice) walkFlags(c *codec.C) bool {
 
 // WindowStart returns the oldest epoch of the window (R16).
 func (n *Notice) WindowStart(s *Settings) uint64 {
-	return n.Epoch - min(n.Epoch, s.WindowEpochs+n.WindowInterims)
+	return EpochsBack(n.Epoch, s.WindowEpochs+n.WindowInterims)
 }
 
 // An Assignment tells a node of primaries and caches granted between two seals. A node

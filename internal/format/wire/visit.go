@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -22,6 +23,8 @@ type Done struct {
 	Sealers []PeerInfo
 	// Wait is how much longer it takes until the change is in force everywhere. It may be too long for one visit.
 	Wait time.Duration
+	// NotBackedUp says that a restore by the recovery keys might lose the change, since the archives have yet to store it.
+	NotBackedUp bool
 }
 
 // Walk implements codec.Walker.
@@ -29,6 +32,7 @@ func (d *Done) Walk(c *codec.C) {
 	codec.Uint(c, &d.Epoch)
 	codec.List(c, &d.Sealers)
 	codec.Int(c, &d.Wait)
+	c.Bool(&d.NotBackedUp)
 }
 
 // A RosterRequest asks an operator's question about one node, or all if Node is zero.
@@ -80,6 +84,9 @@ type Roster struct {
 	Unsigned  [][]byte     // as in Amendment
 	// Revocations is how many there are, if Revoked is only the first piece.
 	Revocations uint64
+	// RecoveryKeys are those appointed. Chartered says that the archives have stored that, and all else in the charter.
+	RecoveryKeys []ed25519.PublicKey
+	Chartered    bool
 }
 
 // Walk implements codec.Walker.
@@ -93,6 +100,8 @@ func (r *Roster) Walk(c *codec.C) {
 	codec.List(c, &r.Revoked)
 	codec.Each(c, &r.Unsigned, (*codec.C).Bytes)
 	codec.Uint(c, &r.Revocations)
+	WalkKeys(c, &r.RecoveryKeys)
+	c.Bool(&r.Chartered)
 }
 
 // A JoinRequest is the one request that needs no certificate.

@@ -38,6 +38,9 @@ func (x *exchange) settle(epoch uint64) {
 // epoch chooses the one epoch from which the request is answered. key, if there
 // is one, decides whom a node that is behind recommends in its place.
 func (s *Server) epoch(x *exchange, key []byte) (uint64, error) {
+	if named := x.q.Epoch; named.Set && s.prover.RegistryKey().IsLost(named.N) {
+		return 0, httpwire.Errorf(httpwire.OutsideWindow, "epoch %d was lost when the registry was restored", named.N)
+	}
 	epoch, err := s.prover.Await(x.ctx, key, x.q.Epoch, x.q.MinEpoch)
 	if x.settle(epoch); err != nil { // A forwarded answer has the same policy.
 		return 0, err
@@ -162,7 +165,8 @@ func (s *Server) head(x *exchange, epoch uint64) (httpwire.Head, error) {
 		return h, err
 	}
 	h.SignedRoot = root.Signed
-	if behind {
+	// A reader that has seen a lost epoch learns of that from the root, and no proof leads on from there.
+	if have := x.q.Have.N; behind && (verify.LogOf(have) == verify.LogOf(epoch) || !s.prover.RegistryKey().IsLost(have)) {
 		h.Consistency, err = s.prover.Consistency(x.q.Have.N+1, root.LogSize)
 	}
 	return h, err

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file keeps the root log's hashes on disk, as tiles. They are only ever read through
@@ -26,12 +27,13 @@ const (
 
 // A tileSet is the tiles that prove consistency from the recent epochs and the pinned ones.
 type tileSet struct {
-	first, size uint64 // the oldest recent epoch, and the size of the log
-	pins        []uint64
+	recent []verify.Run // the newest first
+	size   uint64       // of the log
+	pins   []uint64
 }
 
-func wantedTiles(v *view, epochs uint64) tileSet {
-	return tileSet{first: v.epoch - min(v.epoch, epochs), size: v.latest().root.LogSize, pins: v.pins}
+func wantedTiles(v *view, gaps rootlog.Gaps, epochs uint64) tileSet {
+	return tileSet{recent: gaps.Last(epochs+1, v.epoch+1), size: v.latest().root.LogSize, pins: v.pins}
 }
 
 // tileOver returns the number of the tile that lies over an epoch at some level.
@@ -41,7 +43,10 @@ func (t tileSet) has(name pastName) bool {
 	if name.level == headerLevel {
 		name.level = 0
 	}
-	return name.level >= 0 && (name.number >= tileOver(t.first, name.level) ||
+	return name.level >= 0 && (name.number >= tileOver(t.recent[0].First, name.level) ||
+		slices.ContainsFunc(t.recent, func(r verify.Run) bool {
+			return tileOver(r.First, name.level) <= name.number && name.number <= tileOver(r.End, name.level)
+		}) ||
 		slices.ContainsFunc(t.pins, func(pin uint64) bool { return tileOver(pin, name.level) == name.number }))
 }
 
@@ -52,9 +57,14 @@ func (t tileSet) all(yield func(pastName, int) bool) {
 		visit := func(number uint64) bool {
 			return number*tileWidth >= hashes || yield(pastName{level: level, number: number}, int(min(hashes-number*tileWidth, tileWidth)))
 		}
-		for number := hashes/tileWidth + 1; number > tileOver(t.first, level); number-- {
-			if !visit(number - 1) {
-				return
+		for i, run := range t.recent {
+			if i == 0 {
+				run.End = t.size
+			}
+			for number := tileOver(run.End, level) + 1; number > tileOver(run.First, level); number-- {
+				if !visit(number - 1) {
+					return
+				}
 			}
 		}
 		for _, pin := range t.pins {

@@ -76,7 +76,9 @@ func (s *Service) Tile(tile tlog.Tile) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if tile.L == headerLevel {
+	if first := uint64(tile.N) * tileWidth; tile.L == headerLevel && s.key.Load().IsLost(first+uint64(tile.W)-1) {
+		return nil, httpwire.Errorf(httpwire.NotFound, "that tile has epochs that were lost when the registry was restored, whose entries are empty")
+	} else if tile.L == headerLevel {
 		return s.entries(root, tile)
 	}
 	return s.hashes(root, tile)

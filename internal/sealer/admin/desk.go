@@ -161,7 +161,11 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		}
 		return d.amend(ctx, state, id, r, wire.Grantor{Key: pki.Fingerprint(visitor), Name: id.Fingerprint()})
 	case *wire.RosterRequest:
-		return roster(state, r.Node)
+		all, err := roster(state, r.Node)
+		if err == nil && r.Node == 0 {
+			all.RecoveryKeys, all.Chartered = state.RecoveryKeys, d.isChartered(state)
+		}
+		return all, err
 	case *wire.ExpendableRequest:
 		return d.drained(r.Node)
 	case *wire.RevokedRequest:
@@ -240,7 +244,12 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 			return nil, err
 		}
 	}
-	done := &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}
+	if a.Appoint != nil {
+		if state, err = d.awaitAppointment(ctx, state, a.Appoint); err != nil {
+			return nil, err
+		}
+	}
+	done := &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers, NotBackedUp: !d.awaitCharter(ctx, a, state)}
 	if a.Archive != nil && a.Archive.Retain != nil && a.Archive.Retain.For >= 0 {
 		if done.Wait, err = d.awaitRetention(ctx, state); err != nil {
 			return nil, err
@@ -266,6 +275,9 @@ func describe(a *wire.Amendment) (attributes []any) {
 	add(a.Remove != 0, "remove", a.Remove.String())
 	if a.Archive != nil && a.Archive.Retain != nil {
 		add(true, "retain", fmt.Sprintf("%+v", *a.Archive.Retain))
+	}
+	if a.Appoint != nil {
+		add(true, "recovery_keys", fmt.Sprintf("%x", a.Appoint.Keys))
 	}
 	if h := a.History; h != nil {
 		add(h.Action == wire.ClosePrefix, "close_prefix", h.Prefix)

@@ -50,8 +50,9 @@ func (r *Roots) Doubts() []uint64 {
 	return slices.Sorted(maps.Keys(r.doubts))
 }
 
-// Read returns whatever is intact of the epochs from first up to end.
+// Read returns whatever is intact of the epochs from first up to end, or up to a gap before that.
 func (r *Roots) Read(first, end uint64) []wire.StoredRoot {
+	end = r.Gaps().Clip(first, end)
 	if split := r.firstWide(); first < split && split < end {
 		return append(r.Read(first, split), r.Read(split, end)...)
 	}
@@ -84,13 +85,13 @@ func (r *Roots) Read(first, end uint64) []wire.StoredRoot {
 // Sync. It must meet the epochs in ascending order the first time.
 func (r *Roots) Check(first, end uint64) ([]wire.StoredRoot, error) {
 	roots := r.Read(first, end)
-	for epoch := max(first, r.settled); epoch < end; epoch++ {
+	for epoch := max(first, r.settled); epoch < first+uint64(len(roots)); epoch++ {
 		root := &roots[epoch-first]
 		if err := r.write(epoch, root); err != nil {
 			return nil, err
 		}
 		if epoch == r.settled && !root.Unread {
-			r.settled++
+			r.settled = r.Gaps().Skip(epoch + 1)
 		}
 	}
 	return roots, nil

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -50,9 +52,13 @@ type slots struct {
 	path string
 	size int
 	base uint64 // the number of the first
+	// gaps are the numbers that hand-overs have passed over. They take no room.
+	gaps rootlog.Gaps
 }
 
-func (s slots) offset(number uint64) int64 { return int64(number-s.base) * int64(s.size) }
+func (s slots) offset(number uint64) int64 {
+	return int64(s.gaps.Place(number)-s.gaps.Place(s.base)) * int64(s.size)
+}
 
 // slotOverhead covers a slot's frame, version and number.
 const slotOverhead = frame.Overhead + 1 + 8
@@ -161,6 +167,10 @@ func newRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) *Roots {
 	r := &Roots{fs: fs, key: key, mending: mending{doubts: map[uint64]bool{}}}
 	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
 	r.signatures.size = signaturesSize(r.Majority(0))
+	r.headers.gaps, r.signatures.gaps = key().Gaps(), key().Gaps()
+	for _, gap := range r.Gaps() {
+		r.hashes.gaps = append(r.hashes.gaps, verify.Run{First: firstHash(gap.First), End: firstHash(gap.End)})
+	}
 	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
 		r.files()[i].path = fs.PathJoin(dir, name)
 	}
@@ -205,6 +215,9 @@ func (r *Roots) records() []*slots {
 	return files
 }
 
+// Gaps returns the epochs that hand-overs have declared lost. Nothing is stored of them.
+func (r *Roots) Gaps() rootlog.Gaps { return r.headers.gaps }
+
 // Majority returns how many signatures the signed root of an epoch has.
 func (r *Roots) Majority(epoch uint64) int { return len(r.key().Sealers(epoch))/2 + 1 }
 
@@ -228,7 +241,7 @@ func (r *Roots) signaturesOf(epoch uint64) (_ *slots, err error) {
 		return wide, nil
 	}
 	dir := r.fs.PathDir(r.signatures.path)
-	wide := &slots{path: r.fs.PathJoin(dir, "wide-signatures"), size: signaturesSize(wire.MaxSealers/2 + 1), base: first}
+	wide := &slots{path: r.fs.PathJoin(dir, "wide-signatures"), size: signaturesSize(wire.MaxSealers/2 + 1), base: first, gaps: r.Gaps()}
 	if wide.file, err = r.fs.OpenReadWrite(wide.path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
@@ -300,6 +313,20 @@ func (r *Roots) Put(h *ledger.Head) error {
 	return r.write(h.Epoch, &root)
 }
 
+// PutEdge stores the hashes that an epoch is joined with, so that it can be proven even if earlier ones are missing.
+func (r *Roots) PutEdge(h *ledger.Head) error {
+	defer r.dirty.Store(true)
+	for i, rest := 0, h.Epoch; rest > 0; i, rest = i+1, rest&(rest-1) {
+		level := bits.TrailingZeros64(rest)
+		if index := tlog.StoredHashIndex(level, int64(rest>>level-1)); !r.Gaps().Has(rest - 1) {
+			if err := r.hashes.put(uint64(index), (*wire.Hash)(&h.Inclusion[i]).Walk); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // PutSignatures stores good signatures of an epoch by a majority.
 func (r *Roots) PutSignatures(epoch uint64, signatures []wire.Signature) error {
 	return r.write(epoch, &wire.StoredRoot{LoggedRoot: wire.LoggedRoot{Signatures: signatures[:r.Majority(epoch)]}})
@@ -310,6 +337,7 @@ func firstHash(epoch uint64) uint64 { return uint64(tlog.StoredHashCount(int64(e
 
 // write stores the parts that root has.
 func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
+	assert.That(!r.Gaps().Has(epoch), "no root is stored for an epoch that is lost")
 	defer r.dirty.Store(true)
 	for i := 0; i < len(root.Hashes) && err == nil; i++ {
 		if root.Hashes[i] != (wire.Hash{}) {
@@ -331,6 +359,9 @@ func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
 
 // Get returns an epoch, with a majority's signatures or with none.
 func (r *Roots) Get(epoch uint64) (root wire.LoggedRoot, err error) {
+	if r.Gaps().Has(epoch) {
+		return root, wire.Failf(wire.TooOld, "epoch %d was lost when the registry was restored", epoch)
+	}
 	err = r.headers.get(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
 	if err != nil || r.signatureRun(epoch, epoch+1)(epoch, walkSignatures(&root.Signatures)) != nil {
 		root.Signatures = nil
@@ -348,7 +379,9 @@ func (r *Roots) Head(epoch uint64, root *wire.LoggedRoot) (*ledger.Head, error) 
 // SignedRoot returns the encoded signed root of an epoch.
 func (r *Roots) SignedRoot(epoch uint64) ([]byte, error) {
 	root, err := r.Get(epoch)
-	if err != nil || root.Signatures == nil {
+	if r.Gaps().Has(epoch) {
+		return nil, err
+	} else if err != nil || root.Signatures == nil {
 		return nil, ErrMissing
 	}
 	head, err := r.Head(epoch, &root)
@@ -373,6 +406,10 @@ func Assemble(key *verify.RegistryKey, h *ledger.Head, signatures []wire.Signatu
 
 // ReadHashes implements tlog.HashReader.
 func (r *Roots) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	return r.Gaps().Fill(tlog.HashReaderFunc(r.readStored)).ReadHashes(indexes)
+}
+
+func (r *Roots) readStored(indexes []int64) ([]tlog.Hash, error) {
 	hashes := make([]tlog.Hash, len(indexes))
 	for i, index := range indexes {
 		if err := r.hashes.get(uint64(index), func(c *codec.C) { c.Fixed(hashes[i][:]) }); err != nil {

@@ -149,7 +149,7 @@ func (r *round) advance() error {
 		if err != nil {
 			return err
 		}
-		if r.survey.checked = min((block+1)*chronicle.BlockEpochs, r.due); fetched || r.survey.checked == r.due {
+		if r.survey.checked = min(r.blockAfter(block)*chronicle.BlockEpochs, r.due); fetched || r.survey.checked == r.due {
 			break
 		}
 	}
@@ -182,8 +182,14 @@ func (r *round) scrub(now time.Duration) []uint64 {
 		}
 		return nil
 	}
-	v.scrubBlock++
-	return []uint64{v.scrubBlock - 1}
+	block := v.scrubBlock
+	v.scrubBlock = r.blockAfter(block)
+	return []uint64{block}
+}
+
+// blockAfter passes over the epochs that are lost. Each gap ends with a block.
+func (r *round) blockAfter(block uint64) uint64 {
+	return r.roots.Gaps().Skip((block+1)*chronicle.BlockEpochs) / chronicle.BlockEpochs
 }
 
 // call asks a peer, unless it has already failed to answer in this round.

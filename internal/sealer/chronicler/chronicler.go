@@ -69,6 +69,11 @@ func IsForeign(fs vfs.FS, dir string, key *verify.RegistryKey) bool {
 	return chronicle.IsForeign(fs, fs.PathJoin(dir, "roots"), key)
 }
 
+// OpenRoots opens the root log in a sealer's folder, for a restore to fill before the first start.
+func OpenRoots(fs vfs.FS, dir string, key *verify.RegistryKey) (*chronicle.Roots, error) {
+	return chronicle.OpenRoots(fs, fs.PathJoin(dir, "roots"), func() *verify.RegistryKey { return key })
+}
+
 // Open opens the chronicle in a sealer's folder, and may write to it. It blocks.
 func (c *Chronicler) Open(fs vfs.FS, dir string) (err error) {
 	if c.tables, err = chronicle.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {

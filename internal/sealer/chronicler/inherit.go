@@ -45,7 +45,7 @@ func (r *round) fetchChronicle(first uint64) (whole bool, _ error) {
 	if r.fetchRoots(r.peers[0], r.state.Epoch, r.state.Epoch+1)(r.state.Epoch) == nil {
 		return false, nil // The peer is still writing.
 	}
-	for block := first / chronicle.BlockEpochs; block <= r.state.Epoch/chronicle.BlockEpochs; block++ {
+	for block := first / chronicle.BlockEpochs; block <= r.state.Epoch/chronicle.BlockEpochs; block = r.blockAfter(block) {
 		if _, err := r.fillBlock(block); err != nil || len(r.failed) > 0 {
 			return false, err
 		}

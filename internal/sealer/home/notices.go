@@ -122,7 +122,7 @@ func (h *Home) notice(e *view.Epoch, n *ledger.Node, openings []commitment.Openi
 		Shards: make([]wire.SealedShard, len(n.Holds)),
 	}
 	notice.Interims = e.State.Interims.From(e.State.Interims.Back(e.State.Epoch, h.config.Settings.NoticedSeals()))
-	notice.WindowInterims = e.State.Epoch - min(e.State.Epoch, e.State.WindowEpochs) - e.State.WindowStart()
+	notice.WindowInterims = wire.EpochsBack(e.State.Epoch, e.State.WindowEpochs) - e.State.WindowStart()
 	notice.Archives, notice.Histories = len(e.State.Archives) > 0, e.State.Histories
 	lineages := e.Lineages()
 	peers := append(make([]wire.Peer, 0, 1+3*len(n.Holds)), n.ID) // A node hears of its own address too, in case that has changed.

@@ -92,6 +92,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		{a.Invite != nil, func() error { return l.invite(a.Invite, a.UnixMilli, a.By) }},
 		{a.Archive != nil, func() error { return l.changeArchiving(a.Archive, a.Invite) }},
 		{a.History != nil, func() error { return l.changeHistory(a.History) }},
+		{a.Appoint != nil, func() error { return l.appoint(a.Appoint) }},
 		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli, a.Unchecked) }},
 		{a.Parting != nil, func() error { l.part(a.Parting); return nil }},
 		{a.Consent != nil, func() error { return l.consent(*a.Consent) }},

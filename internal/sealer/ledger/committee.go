@@ -21,7 +21,7 @@ func (s *State) FirstCommittee() keeper.Committee {
 	candidates := s.everyCandidate()
 	neverRan := func(c keeper.Candidate) bool { return s.Node(c.ID).BootCount == 0 }
 	for i := range candidates {
-		if s.Epoch > 0 && neverRan(candidates[i]) {
+		if wire.IsSealed(s.Epoch) && neverRan(candidates[i]) {
 			candidates[i].Fitness = keeper.Absent
 		}
 	}

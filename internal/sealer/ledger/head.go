@@ -52,6 +52,24 @@ func (h *Head) Checkpoint() verify.Checkpoint {
 	return c
 }
 
+// HeadOf returns that of a signed root whose checkpoint ends with it.
+func HeadOf(s *verify.SignedRoot) Head {
+	return Head{Epoch: s.Epoch, Root: s.Root, UnixMilli: s.Time.UnixMilli(), Inclusion: s.Inclusion}
+}
+
+// headAfter returns the first of a root log, which has the root and the date of its base.
+func headAfter(base *verify.SignedRoot, start uint64) (h Head, err error) {
+	h = HeadOf(base)
+	h.Epoch = start
+	h.Inclusion, err = rootlog.FirstInclusion(base, start)
+	return h, err
+}
+
+// Then returns the Head of the next epoch, given its root and its date.
+func (h *Head) Then(root verify.Root, unixMilli int64) Head {
+	return h.next(root, &Seal{UnixMilli: unixMilli, StepsBack: true})
+}
+
 // next returns the Head that seal makes.
 func (h *Head) next(root verify.Root, seal *Seal) Head {
 	epoch, unixMilli := h.Epoch+1, seal.UnixMilli

@@ -231,13 +231,17 @@ type Reseating struct {
 	To       wire.PeerInfo
 	Signer   [ed25519.PublicKeySize]byte
 	Consents []wire.Signature
+	// Appoints, unless nil, takes force with the succession. The seat then stays with its holder.
+	Appoints *wire.Appointment
 }
 
 // Walk implements codec.Walker.
 func (h *Reseating) Walk(c *codec.C) {
 	h.To.Walk(c)
 	c.Fixed(h.Signer[:])
-	codec.List(c, &h.Consents)
+	if codec.List(c, &h.Consents); release.Six.In(c) {
+		codec.Optional(c, &h.Appoints)
+	}
 }
 
 // Succession returns what the sealers of key sign for the Reseating under way.
@@ -255,20 +259,30 @@ func seated[T any](list []T, seat int, item T) []T {
 	return slices.Concat(list[:seat], []T{item}, list[seat+1:])
 }
 
-// startReseating refuses whatever the registry key would, since a Reseating that
-// cannot complete would end all sealing.
-func (l *Ledger) startReseating(to wire.PeerInfo, j *wire.Join, unchecked uint64) error {
+// keyToSucceed returns the registry key if a Reseating may start. It refuses whatever
+// that key would, since one that cannot complete would end all sealing.
+func (l *Ledger) keyToSucceed() (*verify.RegistryKey, error) {
 	key, err := verify.ParseRegistryKey(l.RegistryKey)
+	if err != nil {
+		return nil, err
+	}
+	switch past := key.Successions(); {
+	case l.Reseating != nil || l.Retirement != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
+		return nil, errors.New("another sealer is being replaced or added")
+	case len(past) >= verify.MaxSuccessions:
+		return nil, fmt.Errorf("sealers can be replaced at most %d times", verify.MaxSuccessions)
+	}
+	return key, nil
+}
+
+func (l *Ledger) startReseating(to wire.PeerInfo, j *wire.Join, unchecked uint64) error {
+	key, err := l.keyToSucceed()
 	if err != nil {
 		return err
 	}
 	switch past := key.Successions(); {
-	case l.Reseating != nil || l.Retirement != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
-		return errors.New("another sealer is being replaced or added")
 	case unchecked != 0 && len(past) > 0 && past[len(past)-1].Epoch >= unchecked:
 		return fmt.Errorf("%w: another sealer was replaced or added", ErrOvertaken)
-	case len(past) >= verify.MaxSuccessions:
-		return fmt.Errorf("sealers can be replaced at most %d times", verify.MaxSuccessions)
 	case slices.ContainsFunc(key.Sealers(l.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(j.Signer[:])) }):
 		return errors.New("that signing key is already a sealer's")
 	}
@@ -307,7 +321,9 @@ func (l *Ledger) consent(signature wire.Signature) error {
 		return err
 	}
 	seat := l.Seat(h.To.ID)
-	if seat >= 0 {
+	if h.Appoints != nil {
+		l.RecoveryKeys = h.Appoints.Keys
+	} else if seat >= 0 {
 		l.addRevocation(l.Sealers[seat].Key) // Past any limit, if need be.
 	}
 	l.MapVersion++

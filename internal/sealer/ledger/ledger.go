@@ -44,10 +44,15 @@ type Ledger struct {
 	earlier                   bool // as in the Entry that is being applied
 }
 
-// Found returns the ledger of a new registry, at epoch 0.
+// Found returns the ledger of a new registry, at epoch 0, or that of a restored one at the start of its root log.
 func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	l := &Ledger{params: params}
 	l.WindowEpochs, l.MapVersion, l.Format = g.WindowEpochs, 1, cmp.Or(g.Format, release.Newest)
+	if g.Restored != nil {
+		if err := l.beginLog(g); err != nil {
+			return nil, err
+		}
+	}
 	l.RegistryKey, l.Sealers, l.SealersVersion = g.RegistryKey, g.Sealers, l.MapVersion
 	l.Shards = make([]*Shard, params.Shards())
 	if len(g.Shards) == 0 || len(g.Shards) > len(l.Shards) || len(g.Terms) != len(g.Shards) {
@@ -64,7 +69,7 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	var root bn254.G1Jac
 	for i, s := range g.Shards {
 		switch {
-		case int(s.Shard) != i:
+		case int(s.Shard) != i && (g.Restored == nil || i == 0 || int(s.Shard) >= len(l.Shards) || l.Shards[s.Shard] != nil):
 			return nil, fmt.Errorf("ledger: shard %d is in the place of shard %d", s.Shard, i)
 		case len(g.Terms[i]) != 1+len(params.Top):
 			return nil, fmt.Errorf("ledger: shard %d has %d terms", i, len(g.Terms[i]))
@@ -72,18 +77,28 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 		if err := l.checkMembers(s.Members); err != nil {
 			return nil, fmt.Errorf("ledger: shard %d: %w", i, err)
 		}
-		l.Shards[i] = &Shard{ShardState: s, Top: g.Terms[i][1:], MapVersion: l.MapVersion}
+		if g.Restored != nil {
+			s.Cut, s.CutEpoch = wire.RestoredPosition(l.Epoch, s.Shard), l.Epoch
+		}
+		l.Shards[s.Shard] = &Shard{ShardState: s, Top: g.Terms[i][1:], MapVersion: l.MapVersion, ChangedEpoch: l.Epoch}
 		root.AddMixed(&s.Data)
 	}
-	root.AddMixed(new(l.deeds(l.Shards[:len(g.Shards)]...)))
-	for i := len(g.Shards); i < len(l.Shards); i++ {
-		l.Spare = append(l.Spare, uint32(i))
+	var used []*Shard
+	for number, s := range l.Shards {
+		if s == nil {
+			l.Spare = append(l.Spare, uint32(number))
+		} else {
+			used = append(used, s)
+		}
 	}
+	root.AddMixed(new(l.deeds(used...)))
 	if g.Merges {
 		l.allowMerges(g.NoticedSeals())
 	}
 	l.Committee = l.FirstCommittee()
-	l.Root = l.Sum.FromJacobian(&root).Bytes()
+	if l.Root = l.Sum.FromJacobian(&root).Bytes(); g.Restored != nil && l.Root != g.Restored.Base.Root {
+		return nil, errors.New("ledger: the shards do not give the root of the hand-over's base")
+	}
 	return l, errors.Join(l.allowUnsigned(g.Unsigned, wire.Grantor{}), l.index())
 }
 

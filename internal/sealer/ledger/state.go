@@ -7,6 +7,7 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -122,6 +123,7 @@ type State struct {
 	SealersVersion uint64      // the MapVersion when Sealers last changed
 	Retirement     *Retirement // it ends as a Reseating
 	Reseating      *Reseating
+	RecoveryKeys   []ed25519.PublicKey
 	Committee      keeper.Committee
 	Invitations    []Invitation
 	Revoked        []wire.Revocation // it only grows, so a node's knowledge of it is a length
@@ -193,6 +195,7 @@ func (s *State) Walk(c *codec.C) {
 	codec.Optional(c, &s.Reseating)
 	if release.Six.In(c) {
 		codec.Optional(c, &s.Retirement)
+		wire.WalkKeys(c, &s.RecoveryKeys)
 	}
 	codec.List(c, &s.Invitations)
 	if version < signedSnapshotVersion {

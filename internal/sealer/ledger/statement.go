@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/shardtree"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -120,6 +121,7 @@ func (l *Ledger) state(e *Seal, before *Head) {
 	}
 	directory := l.Directory()
 	s := &verify.Statement{
+		Log: verify.LogOf(l.Epoch), Recovery: verify.RecoveryHash(l.RecoveryKeys),
 		Epoch: l.Epoch, Time: l.Header().Time, Checkpoint: l.Checkpoint(),
 		Beat: l.Beat, JudgedFromBeat: l.Interims.BeatOf(l.judgedFrom, l.Epoch, l.Beat), OldestID: l.Interims.Back(l.Epoch, idSeals),
 		WindowStart: directory.WindowStart, Expired: directory.Expired(), ArchivedFrom: directory.ArchivedFrom(),
@@ -139,8 +141,8 @@ func (l *Ledger) listSteps(e *Seal, before *Head) {
 	if e.HasOldSteps && l.StepsOwed {
 		l.Steps, l.StepsFrom, l.StepsOwed = slices.Concat(e.OldSteps, l.Steps), 0, false
 	}
-	// Epoch 0 has no date.
-	if before.Epoch > 0 && (e.Untimed || e.Step != 0 || l.UnixMilli < before.UnixMilli) {
+	// The first epoch of a root log has no date of its own.
+	if wire.IsSealed(before.Epoch) && (e.Untimed || e.Step != 0 || l.UnixMilli < before.UnixMilli) {
 		step := verify.ClockStep{Epoch: l.Epoch, Before: before.Header().Time.UTC(), After: l.Header().Time.UTC(), Timed: !e.Untimed}
 		if step.Timed {
 			step.Took = max(0, step.After.Add(-e.Step).Sub(step.Before)).Truncate(time.Millisecond)

@@ -21,6 +21,9 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
+// ErrHandedOver means that a word proves the process's root log to have ended. No process goes on into the next.
+var ErrHandedOver = errors.New("the registry has been handed over to a later root log")
+
 // A Record has the latest seats that a process has heard of. It is safe for concurrent use.
 type Record struct {
 	hearing sync.Mutex
@@ -169,7 +172,10 @@ func (r *Record) HearRoot(signedRoot []byte) {
 // follow is called with hearing held.
 func (r *Record) follow(chain []verify.Succession) (_ *known, err error) {
 	k := *r.known.Load()
-	if k.key, err = k.key.Follow(chain); err == nil {
+	log := k.key.Log()
+	if k.key, err = k.key.Follow(chain); err == nil && k.key.Log() != log {
+		err = ErrHandedOver
+	} else if err == nil {
 		r.known.Store(&k)
 	}
 	return &k, err

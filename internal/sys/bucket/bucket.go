@@ -24,6 +24,13 @@ type Store interface {
 	String() string
 }
 
+// A Creator is a Store that can leave an object alone if there is one.
+type Creator interface {
+	Store
+	// Create is Put for a name that must be free. Of several at once at most one stores its object, and the others return ErrExists.
+	Create(ctx context.Context, name string, body io.ReadSeeker) error
+}
+
 // An Entry is an object or a folder.
 type Entry struct {
 	Name     string // without the folder that was listed
@@ -37,6 +44,8 @@ var (
 	ErrSilent = errors.New("does not answer")
 	// ErrRefused is the same for a bucket that answers with an error.
 	ErrRefused = errors.New("refuses")
+	// ErrExists means that a name was taken, perhaps by an earlier try of the same call.
+	ErrExists = errors.New("the object exists")
 	// ErrTooLarge means that an object has more bytes than its reader allows.
 	ErrTooLarge = errors.New("the object is too large")
 )

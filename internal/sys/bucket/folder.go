@@ -37,6 +37,22 @@ func (f *Folder) path(name string) string {
 
 // Put implements Store.
 func (f *Folder) Put(_ context.Context, name string, body io.ReadSeeker) error {
+	return f.put(name, body, f.files.Rename)
+}
+
+// Create implements Creator.
+func (f *Folder) Create(_ context.Context, name string, body io.ReadSeeker) error {
+	return f.put(name, body, func(temp, path string) error {
+		if err := f.files.Link(temp, path); errors.Is(err, fs.ErrExist) {
+			return ErrExists
+		} else if err != nil {
+			return err
+		}
+		return f.files.Remove(temp)
+	})
+}
+
+func (f *Folder) put(name string, body io.Reader, giveName func(temp, path string) error) error {
 	path := f.path(name)
 	dir, temp := f.files.PathDir(path), fmt.Sprintf("%s.%x%s", path, rand.Uint32(), durable.TempSuffix)
 	f.writing.Store(temp, true)
@@ -50,7 +66,7 @@ func (f *Folder) Put(_ context.Context, name string, body io.ReadSeeker) error {
 		err = durable.Append(file, nil)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = f.files.Rename(temp, path)
+		err = giveName(temp, path)
 	}
 	if err != nil {
 		_ = f.files.Remove(temp) // Otherwise Tidy does.

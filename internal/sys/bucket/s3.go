@@ -127,6 +127,15 @@ func (s *S3) failed(doing string, err error) error {
 
 // Put implements Store.
 func (s *S3) Put(ctx context.Context, name string, data io.ReadSeeker) error {
+	return s.put(ctx, name, data, nil)
+}
+
+// Create implements Creator.
+func (s *S3) Create(ctx context.Context, name string, data io.ReadSeeker) error {
+	return s.put(ctx, name, data, new("*"))
+}
+
+func (s *S3) put(ctx context.Context, name string, data io.ReadSeeker, ifNoneMatch *string) error {
 	sum := md5.New()
 	size, err := io.Copy(sum, data)
 	if err == nil {
@@ -139,7 +148,11 @@ func (s *S3) Put(ctx context.Context, name string, data io.ReadSeeker) error {
 	}
 	_, err = s.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &s.name, Key: new(s.prefix + name), Body: data, ContentLength: &size, ContentMD5: new(base64.StdEncoding.EncodeToString(sum.Sum(nil))),
+		IfNoneMatch: ifNoneMatch,
 	})
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok && (refusal.ErrorCode() == "PreconditionFailed" || refusal.ErrorCode() == "ConditionalRequestConflict") {
+		return fmt.Errorf("%s in %v: %w", name, s, ErrExists)
+	}
 	return s.failed("a put", err)
 }
 

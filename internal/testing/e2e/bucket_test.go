@@ -132,7 +132,7 @@ func TestARegistryIsRestoredFromTheBucketOfItsArchive(t *testing.T) {
 	if got := reportOf(t, runWith(t, env, "verify-export", url, "--config", old, "--json", fmt.Sprint("--epoch=", early))); got.Epoch != early {
 		t.Errorf("got %+v, want epoch %d", got, early)
 	}
-	signed, err := objects.NewShelf(nil, server.Store(t, "registry"), key.ID(), wire.Archive(1)).Charter(t.Context(), key)
+	signed, err := objects.NewShelf(nil, server.Store(t, "registry"), objects.LastLog(key), wire.Archive(1)).Charter(t.Context(), key)
 	Check(t, err)
 	if charter, err := signed.Check(key); err != nil || len(charter.Revoked) != 1 || len(charter.Histories) != 1 || len(signed.Signatures) < 2 {
 		t.Errorf("got the charter %+v (%v), want a revocation and a kept prefix, signed by two", charter, err)

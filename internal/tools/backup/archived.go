@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -24,16 +24,20 @@ type Archived struct {
 	// Replayed follows the epochs, and Warn is told of each fault that other objects make up for.
 	Replayed Progress
 	Warn     func(error)
+	// Scratch is the folder for the replay, or empty for the system's.
+	Scratch string
 }
 
 // A chain is a run, and the epochs that it may bring back.
 type chain struct {
 	*objects.Run
 	epochs wire.EpochSet
-	// holed says that it goes on after an epoch which it lacks.
-	holed bool
-	end   uint64
+	// It has all epochs before homeEnd, and some before end.
+	homeEnd, end uint64
 }
+
+// holed reports whether it goes on after an epoch which it lacks.
+func (c *chain) holed() bool { return c.end > c.homeEnd }
 
 // OpenAny is Open for a place that has an export, or else the objects of archives. It replays those into a
 // temporary folder, and proves that they give exactly the records under a signed root. Close the result.
@@ -48,25 +52,43 @@ func OpenAny(ctx context.Context, v *verify.Verifier, dir string, how Archived) 
 	if err != nil {
 		return nil, err
 	}
-	shelves, err := objects.Shelves(ctx, where, v.Key().ID())
+	found, err := takeStock(ctx, where, v.Key())
 	if err != nil {
 		return nil, err
-	} else if len(shelves) == 0 {
+	} else if len(found.shelves) == 0 {
 		return nil, fmt.Errorf("%w; nor has an archive of this registry written there", noExport)
 	}
-	var chains []*chain
-	for _, id := range slices.Sorted(maps.Keys(shelves)) {
-		more, err := chainsOf(ctx, shelves[id])
-		if chains = append(chains, more...); err != nil {
-			return nil, err
+	e = &Export{Dir: dir, verifier: v.WithKey(found.key), place: where}
+	if err := e.replayStock(ctx, found, how); err != nil {
+		return nil, err
+	}
+	if newest := found.newestCharter(ctx, how.Warn); newest != nil {
+		e.Charter = newest.Charter
+		for _, h := range e.Charter.Histories {
+			e.ownHistory = append(e.ownHistory, h.Prefix)
 		}
 	}
-	e = &Export{Dir: dir, verifier: v, place: where}
-	if err := e.replayBest(ctx, chains, how); err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, err)
-	}
-	e.readCharter(ctx, shelves, how.Warn)
 	return e, nil
+}
+
+// replayStock takes an epoch that a hand-over has declared lost only if that is asked for.
+func (e *Export) replayStock(ctx context.Context, found *stock, how Archived) error {
+	var chains []*chain
+	for _, shelf := range found.shelves {
+		more, err := chainsOf(ctx, shelf)
+		if chains = append(chains, more...); err != nil {
+			return err
+		}
+	}
+	for i := 0; i < len(chains) && how.Epoch == nil; i++ {
+		c := chains[i]
+		end := rootlog.Gaps(found.key.Gaps()).Clip(c.First(), wire.NoEpoch)
+		c.epochs, c.end, c.homeEnd = c.epochs.Within(wire.Epochs{End: end}), min(c.end, end), min(c.homeEnd, end)
+	}
+	if err := e.replayBest(ctx, chains, how); err != nil {
+		return fmt.Errorf("%s: %w", e.Dir, err)
+	}
+	return nil
 }
 
 func chainsOf(ctx context.Context, shelf *objects.Shelf) (chains []*chain, _ error) {
@@ -77,7 +99,7 @@ func chainsOf(ctx context.Context, shelf *objects.Shelf) (chains []*chain, _ err
 			return nil, err
 		}
 		x := run.Extent()
-		chains = append(chains, &chain{run, x.BackedUp, x.End > x.HomeEnd, x.End})
+		chains = append(chains, &chain{run, x.BackedUp, x.HomeEnd, x.End})
 		run.Forget()
 	}
 	return chains, err
@@ -104,12 +126,12 @@ func (e *Export) replayBest(ctx context.Context, chains []*chain, how Archived) 
 	var faults []error
 	for _, epoch := range epochs {
 		for _, c := range chains {
-			if how.Epoch == nil && c.holed && c.end > epoch+1 && !slices.ContainsFunc(chains, func(o *chain) bool { return !o.holed && o.end >= c.end }) {
+			if how.Epoch == nil && c.holed() && c.end > epoch+1 && !slices.ContainsFunc(chains, func(o *chain) bool { return !o.holed() && o.end >= c.end }) {
 				faults = append(faults, fmt.Errorf("run %s goes on to epoch %d, but lacks some objects before that", c.Name(), c.end-1))
 			}
 		}
 		for holes := len(faults); holes == 0; {
-			whole, err := e.replay(ctx, chains, epoch, how.Replayed)
+			whole, err := e.replay(ctx, chains, epoch, how)
 			if whole {
 				for _, fault := range faults {
 					how.Warn(fault)
@@ -149,7 +171,7 @@ func (e *chainError) Unwrap() error { return e.error }
 
 // blame returns err, which may be nil. Unless it is a fault of the store or of this machine, it is c's from an epoch on.
 func (c *chain) blame(epoch uint64, err error) error {
-	if errors.Is(err, objects.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, verify.ErrInvalid) {
+	if isDamage(err) {
 		return &chainError{c, epoch, err}
 	}
 	return err
@@ -188,25 +210,6 @@ func (e *Export) cover(ctx context.Context, chains []*chain, epoch uint64) (all 
 		if all, key = append(all, r), r.shards[len(r.shards)-1].Hi; len(key) == 0 {
 			return all, nil
 		}
-	}
-}
-
-// readCharter takes the kept prefixes from the newest charter.
-func (e *Export) readCharter(ctx context.Context, shelves map[wire.Peer]*objects.Shelf, warn func(error)) {
-	var newest *wire.SignedCharter
-	for _, shelf := range shelves {
-		if signed, err := shelf.Charter(ctx, e.verifier.Key()); err != nil {
-			warn(err)
-		} else if newest == nil || signed.Epoch > newest.Epoch {
-			newest = signed
-		}
-	}
-	if newest == nil {
-		return
-	}
-	e.Charter, _ = newest.Check(e.verifier.Key()) // It has just passed.
-	for _, h := range e.Charter.Histories {
-		e.ownHistory = append(e.ownHistory, h.Prefix)
 	}
 }
 

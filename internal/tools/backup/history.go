@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // A Keeping closes a restored registry's prefixes to writes, calls prove with an epoch
@@ -29,7 +30,7 @@ var ErrUnlisted = errors.New("the exported registry's config lists no prefix of 
 // vet keeps a config that is out of date from making versions into records that any publisher can erase.
 func (h History) vet(record []byte) error {
 	const likelyEpochs = 1 << 32
-	if key, stamp, ok := kept.Parse(record); ok && stamp.Epoch < likelyEpochs && !h.Complete && h.Listed.Of(key) == nil {
+	if key, stamp, ok := kept.Parse(record); ok && stamp.Epoch%verify.LogEpochs < likelyEpochs && stamp.Epoch < 1<<53 && !h.Complete && h.Listed.Of(key) == nil {
 		return fmt.Errorf("the export has what looks like a version of %.80q, and %w", key, ErrUnlisted)
 	}
 	return nil

@@ -23,7 +23,7 @@ const maxSmallFileBytes = 256 << 20
 // A place has an export's files.
 type place interface {
 	// Store lists and reads them.
-	bucket.Store
+	bucket.Creator
 	// path names a file for people.
 	path(name string) string
 	// withFile lends use a file on this machine that has the same bytes.

@@ -51,6 +51,7 @@ type replayed struct {
 	db    *pebble.DB
 	from  map[uint32]*replay
 	parts map[uint32]Part
+	pages map[uint32][]wire.PageInfo
 }
 
 func (r *replayed) close() error { return errors.Join(r.db.Close(), os.RemoveAll(r.dir)) }
@@ -60,13 +61,13 @@ type quiet struct{ pebble.Logger }
 func (quiet) Infof(string, ...any) {}
 
 // replay reports whether the chains have all of an epoch, which e is then an export of.
-func (e *Export) replay(ctx context.Context, chains []*chain, epoch uint64, progress Progress) (whole bool, err error) {
+func (e *Export) replay(ctx context.Context, chains []*chain, epoch uint64, how Archived) (whole bool, err error) {
 	replays, err := e.cover(ctx, chains, epoch)
 	if replays == nil {
 		return false, err
 	}
-	done := &replayed{from: map[uint32]*replay{}, parts: map[uint32]Part{}}
-	if done.dir, err = os.MkdirTemp("", "shardroot-replay-"); err != nil {
+	done := &replayed{from: map[uint32]*replay{}, parts: map[uint32]Part{}, pages: map[uint32][]wire.PageInfo{}}
+	if done.dir, err = os.MkdirTemp(how.Scratch, "shardroot-replay-"); err != nil {
 		return false, err
 	}
 	if done.db, err = pebble.Open(done.dir, &pebble.Options{DisableWAL: true, MemTableSize: memTableBytes, Logger: quiet{pebble.DefaultLogger}}); err != nil {
@@ -92,7 +93,7 @@ func (e *Export) replay(ctx context.Context, chains []*chain, epoch uint64, prog
 			mu.Lock()
 			defer mu.Unlock()
 			passed += epochs
-			progress(passed, total)
+			how.Replayed(passed, total)
 		})
 	}); err != nil {
 		return false, err
@@ -100,9 +101,10 @@ func (e *Export) replay(ctx context.Context, chains []*chain, epoch uint64, prog
 	claims := map[uint32]commitment.Claim{}
 	if err := inParallel(ctx, shards, silent, func(_ context.Context, shard verify.Shard) error {
 		r := done.from[shard.Number]
-		part, data, err := r.commit(params, shard)
+		part, pages, data, err := r.commit(params, shard)
 		mu.Lock()
 		defer mu.Unlock()
+		done.pages[shard.Number] = pages
 		done.parts[shard.Number], claims[shard.Number] = part, commitment.Claim{Shard: shard.Number, Lo: shard.Lo, Hi: shard.Hi, Data: data}
 		return r.blame(r.First(), err)
 	}); err != nil {
@@ -228,11 +230,11 @@ func (r *replay) each(lo, hi []byte, yield func(key, value []byte) bool) error {
 }
 
 // commit returns the commitment that a shard's records have, cut into pages as its list says.
-func (r *replay) commit(params scheme.Params, shard verify.Shard) (Part, scheme.Point, error) {
+func (r *replay) commit(params scheme.Params, shard verify.Shard) (_ Part, pages []wire.PageInfo, _ scheme.Point, _ error) {
 	var data [1]scheme.Point
 	part, list := Part{Shard: shard, Signed: r.signed}, r.lists[shard.Number]
 	if list == nil || !list.HasRange(&wire.SealedShard{ShardState: wire.ShardState{Lo: shard.Lo, Hi: shard.Hi}}) {
-		return part, data[0], damaged(fmt.Errorf("run %s has no pages for shard %d", r.Name(), shard.Number))
+		return part, nil, data[0], damaged(fmt.Errorf("run %s has no pages for shard %d", r.Name(), shard.Number))
 	}
 	fields := make([][2]fp.Element, list.SlotsUsed())
 	sum := curve.Sum{Points: make([]scheme.Point, len(fields))}
@@ -244,15 +246,16 @@ func (r *replay) commit(params scheme.Params, shard verify.Shard) (Part, scheme.
 			part.Records, part.Bytes = part.Records+1, part.Bytes+int64(len(key)+len(value))
 			return true
 		}); err != nil {
-			return part, data[0], err
+			return part, nil, data[0], err
 		}
 		fields[i], sum.Scalars = params.SlotField(shard.Number, slot), append(sum.Scalars, page.Digest(params, shard.Number, slot, &p))
+		pages = append(pages, wire.PageInfo{Slot: slot, Lo: keys.Lo, Digest: sum.Scalars[i]})
 	}
 	curve.MapToG1(sum.Points, fields)
 	if curve.Sums(data[:], []curve.Sum{sum}); data[0].Bytes() != r.shards.Find(shard.Number).Data {
-		return part, data[0], damaged(fmt.Errorf("in run %s, the records of shard %d do not give its commitment", r.Name(), shard.Number))
+		return part, nil, data[0], damaged(fmt.Errorf("in run %s, the records of shard %d do not give its commitment", r.Name(), shard.Number))
 	}
-	return part, data[0], nil
+	return part, pages, data[0], nil
 }
 
 // records yields a shard's, one at a time.

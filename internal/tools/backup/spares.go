@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -41,8 +42,15 @@ type failure struct {
 // Repair calls run with a stand-in for a peer, if a part has the shard's keys. It
 // reports whether run succeeded.
 func (s *Spares) Repair(state *wire.ShardState, run func(repair.Call) error) bool {
+	path, try, what := partPath(s.Dir, state.Shard), s.try, "exported part"
+	if base := filepath.Join(s.Dir, BaseName(state.Shard)); state.Cut == wire.RestoredPosition(state.CutEpoch, state.Shard) {
+		if _, err := os.Lstat(base); err == nil {
+			path, what = base, "base file"
+			try = func(_ *wire.ShardState, run func(repair.Call) error) error { return repairFromBase(base, run) }
+		}
+	}
 	// Without a part of its own, a shard is worth another try when the folder changes.
-	seen, err := os.Stat(partPath(s.Dir, state.Shard))
+	seen, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if seen, err = os.Stat(s.Dir); errors.Is(err, fs.ErrNotExist) {
 			if _, err := os.Lstat(s.Dir); err != nil {
@@ -58,17 +66,17 @@ func (s *Spares) Repair(state *wire.ShardState, run func(repair.Call) error) boo
 		return false
 	}
 	if err == nil {
-		err = s.try(state, run)
+		err = try(state, run)
 	}
 	if err == nil {
-		s.Log.Info("brought a shard back from its exported part", "shard", state.Shard)
+		s.Log.Info("brought a shard back from its "+what, "shard", state.Shard)
 		return true
 	}
 	s.failed.Store(state.Shard, failure{stamp, time.Now()})
 	// An operator gives up the registry on the first of these, so nothing but the part's own bytes may cause it.
-	message := "an exported part could not be read or stored, and will be tried again"
+	message := "the " + what + " could not be read or stored, and will be tried again"
 	if errors.Is(err, replica.ErrDiverged) || errors.Is(err, verify.ErrInvalid) {
-		message = "the exported part is damaged, or is not the shard as it was last sealed"
+		message = "the " + what + " is damaged, or is not the shard as it was last sealed"
 	} else if errors.Is(err, errNoPart) {
 		message = "no exported part has the shard's keys"
 	}

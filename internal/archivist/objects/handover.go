@@ -1,0 +1,63 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file keeps each hand-over, as the first charter of the new root log. It is the only object whose name has no
+// hash. That name is the number of the log which it ends, and it is never replaced, so the hand-overs form one line (B10).
+
+// ErrHandedOver means that another hand-over has ended the same root log.
+var ErrHandedOver = errors.New("another restore has handed the registry over meanwhile")
+
+func handoverPath(id [32]byte, endedLog uint64) string {
+	return registryPrefix(id) + "/handovers/" + strconv.FormatUint(endedLog, 10)
+}
+
+// Handover returns the charter that has followed a root log, and key with its successions. The error wraps fs.ErrNotExist if there is none.
+func Handover(ctx context.Context, store bucket.Store, key *verify.RegistryKey, endedLog uint64) (*wire.SignedCharter, *verify.RegistryKey, error) {
+	path, signed := handoverPath(key.ID(), endedLog), new(wire.SignedCharter)
+	data, err := bucket.Get(ctx, store, path, maxObjectBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	var charter *wire.Charter
+	if err = codec.Decode(data, charterFile(signed)); err == nil {
+		charter, err = signed.Check(key)
+	}
+	if err == nil {
+		key, err = charter.Follow(key)
+	}
+	if err == nil && verify.LogOf(signed.Epoch) <= endedLog {
+		err = errors.New("it is no hand-over")
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%v/%s: %w: %w", store, path, ErrDamaged, err)
+	}
+	return signed, key, nil
+}
+
+// ClaimHandover stores the charter that follows a root log, and returns nil only if the store then has no other.
+func ClaimHandover(ctx context.Context, store bucket.Creator, id [32]byte, endedLog uint64, signed *wire.SignedCharter) error {
+	path, data := handoverPath(id, endedLog), codec.Append(nil, charterFile(signed))
+	// A put whose reply was lost is repeated, and then refused, so only what is read back counts.
+	failure := store.Create(ctx, path, bytes.NewReader(data))
+	switch stored, err := bucket.Get(ctx, store, path, maxObjectBytes); {
+	case err != nil:
+		return errors.Join(failure, err)
+	case !bytes.Equal(stored, data):
+		return ErrHandedOver
+	case errors.Is(failure, bucket.ErrExists):
+		return nil
+	}
+	return failure
+}
