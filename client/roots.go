@@ -42,7 +42,10 @@ type rootLog struct {
 	// signed is the newest epoch that the sealers are known to have signed, whether or not witnesses have.
 	signed atomic.Uint64
 	// shown is the newest epoch whose root the caller has asked for or given.
-	shown    atomic.Uint64
+	shown atomic.Uint64
+	// seen is the newest epoch of a root or a statement that was taken. onLoss is Options.OnLoss.
+	seen     atomic.Uint64
+	onLoss   func(Loss)
 	arrivals arrivals
 }
 

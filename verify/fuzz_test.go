@@ -105,7 +105,7 @@ func FuzzSignedRoot(f *testing.F) {
 		if s, err := verify.ParseSignedRoot(data); err == nil {
 			wantCanonical(t, s.Bytes(), data)
 		}
-		if s, err := h.key.CheckSignedRoot(data); err == nil && s.Header != h.header(s.Epoch) {
+		if s, err := h.key.CheckSignedRoot(data); err == nil && s.Header != (&restoredLog{history: h}).header(s.Epoch) {
 			t.Errorf("got the false header %+v", s.Header)
 		}
 	})

@@ -78,7 +78,7 @@ func (k *RegistryKey) HandoverText(s *Succession) []byte {
 func (k *RegistryKey) checkHandover(s *Succession) error {
 	h := s.Handover
 	switch {
-	case s.Epoch != LogStart(s.Epoch) || s.Epoch >= maxLogSize:
+	case s.Epoch != LogStart(s.Epoch):
 		return errors.New("a hand-over does not lead to the start of a root log")
 	case k.IsLost(h.Base) || !k.beginsLog(LogOf(h.Base)):
 		return errors.New("the base of a hand-over is no epoch of the registry's")

@@ -161,7 +161,7 @@ func (k *RegistryKey) Succeed(s Succession) (*RegistryKey, error) {
 	if n == MaxSuccessions {
 		return nil, invalid("a registry key has at most %d successions", MaxSuccessions)
 	}
-	if s.Epoch <= k.lastEpoch() {
+	if s.Epoch <= k.lastEpoch() || s.Epoch > maxLogSize {
 		return nil, invalid("succession %d starts no later than the sealers before it", n+1)
 	}
 	err := validateSealers(s.Sealers)

@@ -70,6 +70,7 @@ type (
 		Epoch      *uint64   `json:"epoch,omitempty"`
 		Root       hexBytes  `json:"root,omitempty"`
 		TimeMillis int64     `json:"time_ms,omitempty"`
+		Lost       bool      `json:"lost,omitempty"`
 		Present    *bool     `json:"present,omitempty"`
 		Value      hexBytes  `json:"value,omitempty"`
 		Answers    []*result `json:"answers,omitempty"`
@@ -92,7 +93,7 @@ type (
 func resultOf(c *verify.Claim) *result {
 	r := new(result)
 	if s := c.Signed; s != nil {
-		r.Epoch, r.Root, r.TimeMillis = &s.Epoch, s.Root[:], s.Time.UnixMilli()
+		r.Epoch, r.Root, r.TimeMillis, r.Lost = &s.Epoch, s.Root[:], s.Time.UnixMilli(), s.Lost
 	}
 	if a := c.Answer; a != nil {
 		r.Present, r.Value = &a.Present, a.Value
@@ -260,6 +261,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 		"shards":        {small, shardVectors()},
 		"roots":         {small, rootVectors()},
 		"registry-keys": {small, registryKeyVectors()},
+		"handovers":     {small, handoverVectors()},
 		"receipts":      {small, receiptVectors()},
 		"versions":      {small, versionVectors()},
 		"identity":      {lone.key.Bytes(), identities},

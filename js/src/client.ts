@@ -3,8 +3,8 @@ import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js
 import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { parseConfig, type ReaderConfig } from "./config.js";
 import { decodeG1 } from "./curve.js";
-import { must, RefusedError } from "./errors.js";
-import { Follower, type TrustedRoot } from "./follower.js";
+import { LostEpochError, must, RefusedError } from "./errors.js";
+import { Follower, type Loss, type TrustedRoot } from "./follower.js";
 import {
   checkEpoch, faultOfKept, hiddenBy, type Kept, keptAt, type KeptPrefix, type Version, versionAsOf, versionOf, versionsSince,
 } from "./history.js";
@@ -50,6 +50,8 @@ export interface ClientOptions extends NodeOptions {
   witnesses?: WitnessPolicy;
   /** The `history` of a client config: the prefixes whose history is kept. It is trusted, as the registry key is. */
   history?: readonly KeptPrefix[];
+  /** It is told when the registry has been restored from a backup that lacked an epoch which this client, or its `signedRoot`, had seen. */
+  onLoss?: (loss: Loss) => void;
 }
 
 /** Which epoch to read. With neither epoch given it is the latest, and never older than one already seen. */
@@ -101,7 +103,7 @@ export interface WatchOptions extends ReadOptions, ResumeOptions {
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
   registryKey: "bytes", signedRoot: "bytes?", maxRootAgeMs: "number", witnesses: "object", history: "array?",
-  nodes: "strings?", front: "string?", allowAddresses: "strings?", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function?",
+  nodes: "strings?", front: "string?", allowAddresses: "strings?", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function?", onLoss: "function?",
 };
 const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "signal?" };
 const RESUME_OPTIONS: Kinds<ResumeOptions> = { keysOnly: "boolean?", checkHistory: "boolean?", signal: "signal?" };
@@ -204,7 +206,7 @@ export class Client {
     const nodes = new Nodes(options, verifier.fingerprint);
     const known = typeof signedRoot === "string" ? base64.decode(signedRoot) : signedRoot && toBytes(signedRoot);
     const relays = verifier.witnesses.need > 0 ? new Relays(verifier.witnesses) : undefined;
-    return new Client(nodes, new Follower(verifier, known, relays, nodes), maxRootAgeMs);
+    return new Client(nodes, new Follower(verifier, known, relays, nodes, options.onLoss), maxRootAgeMs);
   }
 
   /** The verifier, with every change of sealers seen so far. */
@@ -264,6 +266,7 @@ export class Client {
     const kept = this.keptPrefixOf(bytes);
     const question = questionOf(versionsSince(kept, bytes, checkEpoch(since), limit ?? DEFAULT_RANGE_RECORDS));
     const { records, complete, header, proofBytes, ...answer } = await this.prove(question, notBefore(Math.max(kept.from, since), when));
+    this.checkStayed(header, kept.from);
     return { versions: records.map((record) => versionOf(kept, record)), complete, header, proofBytes, receipt: () => answer.receipt() };
   }
 
@@ -279,8 +282,14 @@ export class Client {
       const { value } = await this.get(bytes, { epoch, signal });
       return value ? { epoch: 0, deleted: false, value } : { epoch: 0, deleted: true };
     }
-    const [record] = (await this.prove(versionAsOf(kept, bytes, epoch), { minEpoch: epoch, signal })).records;
+    const { records: [record], header } = await this.prove(versionAsOf(kept, bytes, epoch), { minEpoch: epoch, signal });
+    this.checkStayed(header, kept.from, epoch);
     return record ? versionOf(kept, record) : { epoch: 0, deleted: true };
+  }
+
+  /** Throws unless some epochs have led to a root's. Its versions say nothing of one that a hand-over has undone. */
+  private checkStayed({ epoch }: Header, ...past: number[]): void {
+    for (const earlier of past) if (!this.verifier.precedes(earlier, epoch)) throw new LostEpochError(earlier);
   }
 
   private async prove(question: RangeQuestion, options: ReadOptions): Promise<RangeAnswer & Proven> {
@@ -379,6 +388,7 @@ export class Client {
   private when({ epoch, minEpoch }: ReadOptions): When {
     if (epoch !== undefined && minEpoch !== undefined) throw new RangeError("give epoch or minEpoch, not both");
     const named = checkEpoch(epoch ?? minEpoch ?? 0);
+    if (epoch !== undefined && this.verifier.isLost(epoch)) throw new LostEpochError(epoch);
     if (epoch !== undefined) return { epoch };
     return { min_epoch: Math.max(named, this.log.floor) };
   }

@@ -7,6 +7,7 @@ import { equal } from "./bytes.js";
 import type { Connection } from "./http.js";
 import { type Client, type Outcomes, type SealedStatement, StaleRootError } from "./index.js";
 import type { OfferedProof } from "./outcome.js";
+import { logStart } from "./sealers.js";
 import { whenLate } from "./waiting.js";
 
 /** A span is for how long a signature is usually good. It has at least so many beats, and lasts this long, since beats are at most two seconds apart. */
@@ -90,7 +91,7 @@ export class Moment {
   /** Reports whether a request id of that epoch has used half its life. A later deadline might close only after its end. */
   isAging(idEpoch: number): boolean {
     const { epoch, oldestId } = this.newest;
-    return oldestId === 0 ? idEpoch + YOUNG_ID_SPANS * this.span < epoch : idEpoch < oldestId + Math.floor((epoch - oldestId) / 2);
+    return oldestId === logStart(epoch) ? idEpoch + YOUNG_ID_SPANS * this.span < epoch : idEpoch < oldestId + Math.floor((epoch - oldestId) / 2);
   }
 }
 

@@ -17,6 +17,14 @@ export class StaleRootError extends Error {
   override readonly name = "StaleRootError";
 }
 
+/** The epoch was lost when the registry was restored from its backup. */
+export class LostEpochError extends Error {
+  override readonly name = "LostEpochError";
+  constructor(readonly epoch: number) {
+    super(`epoch ${epoch} was lost when the registry was restored`);
+  }
+}
+
 /** @internal A reply was still arriving when its time ran out, or had waited behind others that were. */
 export class SlowReplyError extends Error {}
 

@@ -7,6 +7,7 @@ import type { Connection, Query, Reply, ReplyHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import type { Growth, Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
+import { type Handover, logOf } from "./sealers.js";
 import type { SealedStatement } from "./statement.js";
 import type { Verifier } from "./verifier.js";
 
@@ -19,6 +20,14 @@ export interface TrustedRoot {
   /** It verifies under the founding key. */
   signedRoot: Uint8Array;
 }
+
+/** The registry was restored from a backup that lacked an epoch which the client had seen. Every write that was acknowledged after `base` is undone. */
+export interface Loss extends Handover {
+  /** The last epoch that the client knew of. */
+  seen: number;
+}
+
+const lastOf = (root: TrustedRoot) => root.checkpoint.size - 1;
 
 /** Holds the longest log seen so far. Every root passes the sealers, the witnesses and that log here, in that order. */
 export class Follower {
@@ -35,12 +44,33 @@ export class Follower {
     signedRoot: Uint8Array | undefined,
     private readonly relays: Relays | undefined,
     private readonly nodes: Nodes,
+    private readonly onLoss?: (loss: Loss) => void,
   ) {
     if (!signedRoot) return;
     // It only ties the client to its log and backs no answer, so it may be from before a witness was required.
     const { verifier: extended, ...root } = verifier.sealedRoot(signedRoot);
     this.head = root;
     this.verifier = extended;
+    this.forgetLost();
+  }
+
+  /** Takes up a verifier that knows of more successions. */
+  private follow(verifier: Verifier): void {
+    const before = this.verifier;
+    this.verifier = verifier;
+    if (logOf(verifier.lastSuccession) > logOf(before.lastSuccession)) this.forgetLost();
+  }
+
+  /** Goes back to the last root that has stayed, with which a new log must be consistent, and reports what has not. */
+  private forgetLost(): void {
+    const { verifier } = this;
+    const seen = Math.max(this.have ?? 0, this.confirmed);
+    const handover = verifier.lostBy(seen);
+    if (!handover) return;
+    for (const [epoch, root] of this.byEpoch) if (verifier.isLost(lastOf(root))) this.byEpoch.delete(epoch);
+    if (this.head && verifier.isLost(lastOf(this.head))) this.head = [...this.byEpoch.values()].sort((a, b) => lastOf(a) - lastOf(b)).at(-1);
+    this.confirmed = 0;
+    this.onLoss?.({ base: handover.base, baseTimeMs: handover.baseTimeMs, seen });
   }
 
   /**
@@ -66,8 +96,8 @@ export class Follower {
    */
   checkStatement(signed: Uint8Array): SealedStatement {
     const statement = this.verifier.checkStatement(signed);
-    this.verifier = this.verifier.after(statement);
-    this.confirmed = Math.max(this.confirmed, statement.epoch);
+    this.follow(this.verifier.after(statement));
+    if (!this.verifier.isLost(statement.epoch)) this.confirmed = Math.max(this.confirmed, statement.epoch);
     return statement;
   }
 
@@ -140,6 +170,15 @@ export class Follower {
     for (;;) {
       const [head, before] = [this.head, this.verifier];
       const { verifier, ...root } = offer.saved ? before.sealedRoot(offer.signedRoot) : before.provenRoot(offer.signedRoot);
+      // A hand-over says which of the client's roots the new log must have, so it is followed before they are compared.
+      if (logOf(verifier.lastSuccession) > logOf(before.lastSuccession)) {
+        this.follow(verifier);
+        continue;
+      }
+      if (verifier.isLost(lastOf(root))) {
+        if (offer.saved) return root; // No log leads on from it.
+        throw new StaleRootError(`epoch ${lastOf(root)} was lost when the registry was restored`);
+      }
       const grows = !head || root.checkpoint.size > head.checkpoint.size;
       const [older, newer] = grows ? [head, root] : [root, head];
       if (older?.checkpoint.size === newer.checkpoint.size) {

@@ -125,15 +125,15 @@ export const versionAsOf = ({ era }: Kept, key: Uint8Array, epoch: number): Rang
 });
 
 /** @internal Returns what an answer under the root of an epoch shows of a key's versions, if it is about those. */
-export function historyOf(all: readonly Kept[], { question, records }: RangeAnswer, epoch: number): History | undefined {
+export function historyOf(all: readonly Kept[], { question, records }: RangeAnswer, epoch: number, precedes: (earlier: number, later: number) => boolean): History | undefined {
   const key = keyAmong(question.start);
   const kept = key && keptAt(all, key, epoch);
-  if (!kept || question.keysOnly || question.descending || question.hideVersions) return undefined;
+  if (!kept || !precedes(kept.from, epoch) || question.keysOnly || question.descending || question.hideVersions) return undefined;
   const asks = ({ start, end }: RangeQuestion) => equal(start, question.start) && equal(end, question.end);
   const epochAt = (bound: Uint8Array) => stampOf(versionsStart(bound))?.epoch ?? -1;
   const [asOf, since, versions] = [epochAt(question.start), epochAt(question.end) + 1, () => records.map((record) => versionOf(kept, record))];
   if (since <= epoch && asks(versionsSince(kept, key, since, 0))) return { key, since, versions: versions() };
-  if (kept.from <= asOf && asOf <= epoch && question.limit === 1 && asks(versionAsOf(kept, key, asOf))) return { key, asOf, versions: versions() };
+  if (kept.from <= asOf && precedes(asOf, epoch) && question.limit === 1 && asks(versionAsOf(kept, key, asOf))) return { key, asOf, versions: versions() };
   return undefined;
 }
 

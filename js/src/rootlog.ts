@@ -7,7 +7,7 @@ import { G1_BYTES } from "./curve.js";
 import { list, Reader, varint } from "./encoding.js";
 import { must } from "./errors.js";
 import { parseList, parseOptions } from "./options.js";
-import { type Lineage, PUBLIC_KEY_BYTES, readSignatures, readSuccessions, SIGNATURE_BYTES, signs } from "./sealers.js";
+import { type Lineage, logOf, PUBLIC_KEY_BYTES, readSignatures, readSuccessions, SIGNATURE_BYTES, signs } from "./sealers.js";
 
 const MAX_SIGNED_ROOT_BYTES = 2 << 20;
 const MAX_WITNESSES = 64;
@@ -184,10 +184,12 @@ export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnes
   const lineage = known.extend(successions);
   const leaf = hash(toBytes("\0shardroot header 1\n"), uint(8, header.epoch), header.root, uint(8, header.timeMs));
   must(equal(rootOfPath(leaf, header.epoch, checkpoint.size, inclusion), checkpoint.hash), "the root is not in the root log");
-  const text = toBytes(`shardroot/${toHex(id)}\n${checkpoint.size}\n${base64.encode(checkpoint.hash)}\n`);
+  must(!lineage.lostBy(header.epoch, checkpoint.size - 1), "the root log has an epoch that its hand-over declares lost");
+  const log = logOf(checkpoint.size - 1);
+  const text = toBytes(`shardroot/${toHex(id)}${log > 0 ? `/${log}` : ""}\n${checkpoint.size}\n${base64.encode(checkpoint.hash)}\n`);
   lineage.checkSigned(checkpoint.size - 1, text, signatures);
   witnesses.check(text, cosignatures);
   const whole = concat([start, lineage.encodeUpTo(checkpoint.size - 1, successions.length)]);
   must(whole.length <= MAX_SIGNED_ROOT_BYTES, "the signed root has no room for its successions");
-  return { header, checkpoint, lineage, signedRoot: whole };
+  return { header, checkpoint, lost: lineage.lostBy(header.epoch) !== undefined, lineage, signedRoot: whole };
 }

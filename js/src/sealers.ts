@@ -10,6 +10,14 @@ export const PUBLIC_KEY_BYTES = 32;
 export const SIGNATURE_BYTES = 64;
 const MAX_SEALERS = 15;
 const MAX_SUCCESSIONS = 1024;
+/** How many epochs each root log has for its own. */
+const LOG_EPOCHS = 2 ** 40;
+
+/** Returns the number of the root log whose sealers make an epoch. */
+export const logOf = (epoch: number) => Math.floor(epoch / LOG_EPOCHS);
+
+/** Returns the first epoch of that log. */
+export const logStart = (epoch: number) => logOf(epoch) * LOG_EPOCHS;
 
 /** The order of Ed25519's base point. */
 const ORDER = Point.CURVE().n;
@@ -20,12 +28,26 @@ export interface Signature {
   bytes: Uint8Array;
 }
 
-/** A change of sealers, signed by those before it. */
+/** What makes a succession the start of a new root log, after the loss of a whole cluster. */
+export interface Handover {
+  /** The last epoch that stays, and the date of its root. All that was sealed after it is lost. */
+  base: number;
+  baseTimeMs: number;
+}
+
+interface AppointedHandover extends Handover {
+  recoveryKeys: Uint8Array[];
+  /** The last sealers' signatures for those keys. */
+  appointment: Signature[];
+}
+
+/** A change of sealers, signed by those before it, or by the recovery keys of its hand-over. */
 export interface Succession {
   epoch: bigint;
   sealers: Uint8Array[];
   signatures: Signature[];
-  /** The encoding of the epoch and the sealers. */
+  handover: AppointedHandover | undefined;
+  /** The encoding of all but the signatures. */
   terms: Uint8Array;
   /** The encoding of the whole succession. */
   encoded: Uint8Array;
@@ -61,9 +83,9 @@ export function signs(publicKey: Uint8Array, message: Uint8Array, signature: Uin
 }
 
 /** Reads `sealers`. */
-export function readSealers(r: Reader): Uint8Array[] {
+export function readSealers(r: Reader, mayBeEmpty = false): Uint8Array[] {
   const sealers = r.list("sealers", () => r.fixed(PUBLIC_KEY_BYTES), MAX_SEALERS);
-  must(sealers.length > 0 && new Set(sealers.map(toHex)).size === sealers.length, "the sealers are missing or repeated");
+  must((mayBeEmpty || sealers.length > 0) && new Set(sealers.map(toHex)).size === sealers.length, "the sealers are missing or repeated");
   return sealers;
 }
 
@@ -77,9 +99,12 @@ export function readSuccessions(r: Reader): Succession[] {
   const readOne = () => {
     const start = r.offset;
     const epoch = r.bigVarint();
-    const sealers = readSealers(r);
-    const terms = r.since(start);
-    return { epoch, sealers, terms, signatures: readSignatures(r), encoded: r.since(start) };
+    const listed = readSealers(r, true); // A hand-over starts with an empty list.
+    const sealers = listed.length > 0 ? listed : readSealers(r);
+    const declared = sealers === listed ? undefined : { base: r.varint("the base"), baseTimeMs: r.varint("the base's time"), recoveryKeys: readSealers(r) };
+    const [terms, signatures] = [r.since(start), readSignatures(r)];
+    const handover = declared && { ...declared, appointment: readSignatures(r) };
+    return { epoch, sealers, terms, signatures, handover, encoded: r.since(start) };
   };
   return r.list("successions", readOne, MAX_SUCCESSIONS);
 }
@@ -106,27 +131,50 @@ export class Lineage {
 
   /** Checks a chain that starts at the founding, and returns the longer of it and this. */
   extend(offered: readonly Succession[]): Lineage {
-    const chain = [...this.successions];
-    for (const [i, succession] of offered.entries()) {
-      const known = chain[i];
-      if (known) {
-        must(equal(known.terms, succession.terms), "a succession contradicts the registry key");
-        continue;
-      }
-      const last = chain.at(-1);
-      must(succession.epoch > (last?.epoch ?? 0n), "the successions are out of order");
-      const history = hash(this.founding, ...chain.map((earlier) => earlier.terms));
-      const message = concat([toBytes("shardroot succession 1\n"), history, succession.terms]);
-      checkMajority(last?.sealers ?? this.founders, message, succession.signatures);
-      chain.push(succession);
-    }
-    return chain.length === this.successions.length ? this : new Lineage(this.founding, this.founders, chain);
+    return offered.reduce<Lineage>((lineage, succession, i) => {
+      const known = lineage.successions[i];
+      if (!known) return lineage.succeed(succession);
+      must(equal(known.terms, succession.terms), "a succession contradicts the registry key");
+      return lineage;
+    }, this);
   }
 
-  /** Checks that a majority of an epoch's sealers signed message. */
+  private succeed(succession: Succession): Lineage {
+    const { epoch, terms, signatures, handover } = succession;
+    must(epoch > (this.successions.at(-1)?.epoch ?? 0n) && epoch <= Number.MAX_SAFE_INTEGER, "the successions are out of order");
+    const history = hash(this.founding, ...this.successions.map((earlier) => earlier.terms));
+    const text = (kind: string, body: Uint8Array) => concat([toBytes(`shardroot ${kind} 1\n`), history, body]);
+    if (handover) {
+      must(Number(epoch) === logStart(Number(epoch)), "a hand-over does not lead to the start of a root log");
+      must(this.beginsLogOf(handover.base) && !this.lostBy(handover.base), "the base of a hand-over is no epoch of the registry's");
+      this.checkSigned(this.lastEpoch, text("appointment", list(handover.recoveryKeys)), handover.appointment);
+      checkMajority(handover.recoveryKeys, text("hand-over", terms), signatures);
+    } else {
+      this.checkSigned(Number(epoch), text("succession", terms), signatures);
+    }
+    return new Lineage(this.founding, this.founders, [...this.successions, succession]);
+  }
+
+  /** Checks that a majority of an epoch's sealers signed message. No sealers have a say in another root log. */
   checkSigned(epoch: number, message: Uint8Array, signatures: readonly Signature[]): void {
+    must(this.beginsLogOf(epoch), "no hand-over leads to that epoch's root log");
     const sealers = this.successions.filter((s) => s.epoch <= epoch).at(-1)?.sealers ?? this.founders;
     checkMajority(sealers, message, signatures);
+  }
+
+  private beginsLogOf(epoch: number): boolean {
+    return logOf(epoch) === 0 || this.successions.some((s) => Number(s.epoch) === logStart(epoch));
+  }
+
+  /** Returns the hand-over with the earliest base that has declared an epoch lost, among those up to a later epoch. */
+  lostBy(epoch: number, later = Infinity): Handover | undefined {
+    const all = this.successions.flatMap(({ epoch: start, handover }) => (handover && handover.base < epoch && epoch < start && start <= later ? [handover] : []));
+    return all.sort((a, b) => a.base - b.base)[0];
+  }
+
+  /** Reports whether the state of one epoch is known to have led to that of another, or is that. */
+  precedes(earlier: number, later: number): boolean {
+    return earlier <= later && (logOf(earlier) === logOf(later) || (this.beginsLogOf(later) && !this.lostBy(earlier, later)));
   }
 
   /** The first epoch of the last sealers that are known. */

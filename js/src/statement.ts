@@ -6,7 +6,7 @@ import { Reader, varint, withLength } from "./encoding.js";
 import { must } from "./errors.js";
 import { Outcomes } from "./outcome.js";
 import { rootOfPath } from "./rootlog.js";
-import { type Lineage, readSignatures, readSuccessions } from "./sealers.js";
+import { type Lineage, logOf, readSignatures, readSuccessions } from "./sealers.js";
 
 const MAX_STATEMENT_BYTES = 2 << 20;
 const MAX_ANNEX_BYTES = 8 << 20;
@@ -76,9 +76,10 @@ export class SealedStatement {
     const r = new Reader(signed, MAX_STATEMENT_BYTES);
     must(r.u8() === 1, "this is not a statement of version 1");
     const start = r.offset;
-    must(r.bigVarint() === 0n, "the statement is of a later era, which needs a later release");
-    r.fixed(HASH_BYTES); // It is kept for a later release's recovery keys.
+    const log = r.varint("the root log's number");
+    r.fixed(HASH_BYTES); // It names the recovery keys, for monitors.
     const epoch = (this.epoch = r.varint("the epoch"));
+    must(log === logOf(epoch), "the statement's epoch is not in its root log");
     this.timeMs = r.varint("the time");
     this.checkpoint = { size: r.varint("the log's size"), hash: r.fixed(HASH_BYTES) };
     must(this.checkpoint.size === epoch + 1, "the statement's checkpoint does not end with its epoch");

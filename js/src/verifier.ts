@@ -12,7 +12,7 @@ import { checkDiff, RangeScan } from "./range.js";
 import { decodeReceipt } from "./receipt.js";
 import { readSignedRoot, Witnesses, type WitnessPolicy } from "./rootlog.js";
 import { type Move, Scheme } from "./scheme.js";
-import { Lineage, readSealers, readSuccessions } from "./sealers.js";
+import { type Handover, Lineage, readSealers, readSuccessions } from "./sealers.js";
 import { SealedStatement } from "./statement.js";
 import { atOnce, inSlices, type Steps } from "./steps.js";
 
@@ -22,6 +22,8 @@ const MAX_REGISTRY_KEY_BYTES = 2 << 20;
 export interface SignedRoot {
   header: Header;
   checkpoint: Checkpoint;
+  /** A hand-over that the verifier knows has undone its epoch. */
+  lost: boolean;
   /** The verifier, extended by any changes of sealers that the signed root carried. Use it from now on. */
   verifier: Verifier;
 }
@@ -34,6 +36,8 @@ export type ReceiptAnswer = (({ kind: "key" } & KeyAnswer) | ({ kind: "range"; h
   root: Uint8Array;
   /** Undefined if the caller supplied the root. */
   header: Header | undefined;
+  /** It was true, but a hand-over that the verifier knows has undone its epoch. */
+  lost: boolean;
 };
 
 /** A root, and a shard's proof under it. */
@@ -93,6 +97,19 @@ export class Verifier {
   get lastSuccession(): number {
     return this.lineage.lastEpoch;
   }
+
+  /** Reports whether a hand-over that this verifier knows has declared an epoch lost. The writes that were acknowledged with it are undone. */
+  isLost(epoch: number): boolean {
+    return this.lostBy(checkEpoch(epoch)) !== undefined;
+  }
+
+  /** @internal */
+  lostBy(epoch: number): Handover | undefined {
+    return this.lineage.lostBy(epoch);
+  }
+
+  /** @internal Reports whether the state of one epoch is known to have led to that of another. */
+  readonly precedes = (earlier: number, later: number): boolean => this.lineage.precedes(earlier, later);
 
   /** Checks a signed statement. An old one stays validly signed, so only its time shows whether there may be a newer one. */
   checkStatement(statement: Uint8Array): SealedStatement {
@@ -191,8 +208,8 @@ export class Verifier {
 
   /** Checks a signed root. It stays valid for ever, so compare its epoch or time with what you asked for. */
   checkSignedRoot(signedRoot: Uint8Array): SignedRoot {
-    const { header, checkpoint, verifier } = this.provenRoot(signedRoot);
-    return { header, checkpoint, verifier };
+    const { header, checkpoint, lost, verifier } = this.provenRoot(signedRoot);
+    return { header, checkpoint, lost, verifier };
   }
 
   /** @internal It is checkSignedRoot, with the bytes to keep. */
@@ -224,29 +241,31 @@ export class Verifier {
   private *receiptSteps(receipt: Uint8Array, root?: Uint8Array, epoch?: number): Steps<ReceiptAnswer> {
     if (epoch !== undefined && root === undefined) throw new RangeError("an epoch needs its root");
     const { signedRoot, ...saved } = decodeReceipt(receipt);
-    let header: Header | undefined;
+    let signed: SignedRoot | undefined;
     if (root === undefined) {
       must(signedRoot.length > 0, "the receipt holds no signed root, so checking it needs a root");
-      header = this.checkSignedRoot(signedRoot).header;
-      root = header.root;
+      signed = this.checkSignedRoot(signedRoot);
+      root = signed.header.root;
     }
-    if ("keys" in saved) return { kind: "keys", answers: yield* this.manySteps(root, saved.keys, saved.parts), root, header };
+    const basis = { root, header: signed?.header, lost: signed?.lost ?? false };
+    if ("keys" in saved) return { kind: "keys", answers: yield* this.manySteps(root, saved.keys, saved.parts), ...basis };
     const { question, proofs } = saved;
     if (!(question instanceof Uint8Array)) {
-      epoch = epoch === undefined ? (header?.epoch ?? this.signedEpochOf(root, signedRoot)) : checkEpoch(epoch);
+      if (epoch === undefined) signed ??= this.signatureOf(root, signedRoot);
+      epoch = epoch === undefined ? signed?.header.epoch : checkEpoch(epoch);
       const answer = yield* this.checkListing(root, epoch, question, proofs);
-      const history = epoch !== undefined && historyOf(this.kept, answer, epoch);
-      return { kind: "range", ...answer, ...(history && { history }), root, header };
+      const history = epoch !== undefined && historyOf(this.kept, answer, epoch, (signed?.verifier ?? this).precedes);
+      return { kind: "range", ...answer, ...(history && { history }), ...basis };
     }
     must(proofs.length === 1 && proofs[0] !== undefined, "a receipt for a key holds exactly one proof");
-    return { kind: "key", ...(yield* this.keySteps(root, question, proofs[0])), root, header };
+    return { kind: "key", ...(yield* this.keySteps(root, question, proofs[0])), ...basis };
   }
 
-  /** Returns the epoch of root, if signedRoot is a good signature of it. */
-  private signedEpochOf(root: Uint8Array, signedRoot: Uint8Array): number | undefined {
+  /** Returns what signedRoot shows, if it is a good signature of root. */
+  private signatureOf(root: Uint8Array, signedRoot: Uint8Array): SignedRoot | undefined {
     try {
-      const { header } = this.sealedRoot(signedRoot);
-      return equal(header.root, root) ? header.epoch : undefined;
+      const signed = this.sealedRoot(signedRoot);
+      return equal(signed.header.root, root) ? signed : undefined;
     } catch (error) {
       if (error instanceof VerificationError) return undefined;
       throw error;

@@ -7,8 +7,18 @@ from typing import NamedTuple
 from ._library import JSON
 
 
+@dataclass(frozen=True, kw_only=True)
+class Standing:
+    """What a restore of the registry from its backup means for an answer."""
+
+    lost: bool = False
+    """The answer was true, but a restore has undone its epoch. Only a Registry that has seen that restore can tell."""
+    lost_after: int | None = None
+    """Unless None, a restore has undone the epochs after this one, and earlier calls had seen some of those."""
+
+
 @dataclass(frozen=True)
-class SignedRoot:
+class SignedRoot(Standing):
     """An epoch's root, which most sealers have signed."""
 
     root: bytes
@@ -19,7 +29,7 @@ class SignedRoot:
 
 
 @dataclass(frozen=True)
-class Claim:
+class Claim(Standing):
     """Something that is true under a root. It has no epoch or time if the caller gave that root."""
 
     root: bytes
@@ -81,16 +91,20 @@ def _basis(reply: JSON, receipt: bytes) -> tuple[bytes, int | None, datetime | N
     return _bytes(reply, "root"), reply.get("epoch"), time, receipt or _bytes(reply, "data")
 
 
+def _standing(reply: JSON) -> JSON:
+    return {"lost": reply.get("lost", False), "lost_after": reply.get("lost_after")}
+
+
 def signed_root_of(reply: JSON, data: bytes = b"") -> SignedRoot:
-    return SignedRoot(_bytes(reply, "root"), reply["epoch"], _time(reply), data or _bytes(reply, "data"))
+    return SignedRoot(_bytes(reply, "root"), reply["epoch"], _time(reply), data or _bytes(reply, "data"), **_standing(reply))
 
 
 def answer_of(reply: JSON, receipt: bytes = b"") -> Answer:
-    return Answer(*_basis(reply, receipt), _bytes(reply, "key"), _value(reply))
+    return Answer(*_basis(reply, receipt), _bytes(reply, "key"), _value(reply), **_standing(reply))
 
 
 def many_of(reply: JSON, receipt: bytes = b"") -> Many:
-    return Many(*_basis(reply, receipt), {_bytes(a, "key"): _value(a) for a in reply["answers"]})
+    return Many(*_basis(reply, receipt), {_bytes(a, "key"): _value(a) for a in reply["answers"]}, **_standing(reply))
 
 
 def range_of(reply: JSON, receipt: bytes = b"") -> Range:
@@ -101,4 +115,4 @@ def range_of(reply: JSON, receipt: bytes = b"") -> Range:
     ]
     stop = None if reply["complete"] else _bytes(reply, "next")
     start, end = _bytes(reply, "start"), _bytes(reply, "end")
-    return Range(*_basis(reply, receipt), start, end, reply.get("descending", False), records, stop)
+    return Range(*_basis(reply, receipt), start, end, reply.get("descending", False), records, stop, **_standing(reply))

@@ -85,12 +85,13 @@ type basis struct {
 	Epoch *uint64    `json:"epoch,omitempty"`
 	Root  string     `json:"root"`
 	Time  *time.Time `json:"time,omitempty"`
+	Lost  bool       `json:"lost,omitempty"`
 }
 
 func basisOf(root verify.Root, signed *verify.SignedRoot) basis {
 	b := basis{Root: root.String()}
 	if signed != nil {
-		b.Epoch, b.Time = &signed.Epoch, &signed.Time
+		b.Epoch, b.Time, b.Lost = &signed.Epoch, &signed.Time, signed.Lost
 	}
 	return b
 }
@@ -99,6 +100,9 @@ func (b basis) String() string {
 	switch {
 	case b.Epoch == nil:
 		return "under root " + b.Root
+	case b.Lost:
+		b.Lost = false
+		return b.String() + ", which was LOST when the registry was restored"
 	case b.Time == nil:
 		return fmt.Sprintf("at epoch %d, root %s", *b.Epoch, b.Root)
 	}

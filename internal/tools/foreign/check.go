@@ -36,28 +36,28 @@ func (r *Registry) claimOf(q *request, receipt *verify.Receipt) (*verify.Claim, 
 	case root == nil && len(receipt.SignedRoot) == 0:
 		return nil, badInput(errors.New("these proofs come with no signed root, so their root must be given"))
 	case root == nil:
-		claim, err := r.verifier.CheckReceipt(receipt)
+		claim, err := r.following().CheckReceipt(receipt)
 		if err != nil {
 			return nil, err
 		}
-		return claim, r.witnesses.Check(r.verifier.Key(), claim.Signed)
+		return claim, r.witnesses.Check(r.following().Key(), claim.Signed)
 	case q.Kind == "range":
 		// The caller has put the question itself, and gets every record that the proofs show.
-		records, err := r.verifier.CheckRange(*root, receipt.Question, receipt.Proofs)
+		records, err := r.following().CheckRange(*root, receipt.Question, receipt.Proofs)
 		return &verify.Claim{Root: *root, Range: records}, err
 	case q.Epoch != nil:
-		return r.verifier.CheckReceiptAtEpoch(*q.Epoch, *root, receipt)
+		return r.following().CheckReceiptAtEpoch(*q.Epoch, *root, receipt)
 	default:
-		return r.verifier.CheckReceiptAt(*root, receipt)
+		return r.following().CheckReceiptAt(*root, receipt)
 	}
 }
 
 func (r *Registry) checkSigned(data []byte) (*verify.SignedRoot, error) {
-	signed, err := r.verifier.Key().CheckSignedRoot(data)
+	signed, err := r.following().Key().CheckSignedRoot(data)
 	if err != nil {
 		return nil, err
 	}
-	return signed, r.witnesses.Check(r.verifier.Key(), signed)
+	return signed, r.witnesses.Check(r.following().Key(), signed)
 }
 
 // filledReceipt returns the request's question with its proofs.

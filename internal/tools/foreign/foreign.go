@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/verify"
@@ -55,6 +56,15 @@ type Registry struct {
 	verifier  *verify.Verifier
 	witnesses client.Witnesses
 	client    *client.Client // nil if the config names no node
+	lostAfter atomic.Pointer[uint64]
+}
+
+// following returns the verifier with the hand-overs that fetches have shown.
+func (r *Registry) following() *verify.Verifier {
+	if r.client == nil || r.client.Key().Log() == r.verifier.Key().Log() {
+		return r.verifier
+	}
+	return r.verifier.WithKey(r.client.Key())
 }
 
 // Open takes the content of a client.json. It needs seeds or a front only for Fetch.
@@ -66,7 +76,7 @@ func Open(config []byte) (*Registry, error) {
 	r := &Registry{witnesses: c.Witnesses}
 	if len(c.Seeds) == 0 && c.Front == "" {
 		r.verifier, err = c.Verifier()
-	} else if r.client, err = client.New(c, client.Options{}); err == nil {
+	} else if r.client, err = client.New(c, client.Options{OnLoss: func(loss client.Loss) { r.lostAfter.Store(&loss.Base) }}); err == nil {
 		r.verifier = r.client.Verifier()
 	}
 	if err := cmp.Or(err, c.Witnesses.Validate()); err != nil {
@@ -90,5 +100,11 @@ func (r *Registry) Fetch(text []byte) ([]byte, error) {
 	if r.client == nil {
 		return nil, badInput(errors.New("the config has no seeds and no front"))
 	}
-	return answer(text, func(q *request) (*reply, error) { return r.fetch(context.Background(), q) })
+	return answer(text, func(q *request) (*reply, error) {
+		out, err := r.fetch(context.Background(), q)
+		if err == nil {
+			out.LostAfter = r.lostAfter.Load()
+		}
+		return out, err
+	})
 }

@@ -128,13 +128,16 @@ type reply struct {
 	Epoch      *uint64  `json:"epoch,omitempty"`
 	Root       hexBytes `json:"root,omitempty"`
 	TimeMillis *int64   `json:"time_ms,omitempty"`
-	Present    *bool    `json:"present,omitempty"`
-	Value      hexBytes `json:"value,omitempty"`
-	Answers    []reply  `json:"answers,omitempty"`
-	Records    []record `json:"records,omitempty"`
-	Complete   *bool    `json:"complete,omitempty"`
-	Next       hexBytes `json:"next,omitempty"`
-	Data       hexBytes `json:"data,omitempty"`
+	Lost       bool     `json:"lost,omitempty"`
+	// LostAfter is the base of a hand-over that has undone an epoch which this registry's earlier calls had seen.
+	LostAfter *uint64  `json:"lost_after,omitempty"`
+	Present   *bool    `json:"present,omitempty"`
+	Value     hexBytes `json:"value,omitempty"`
+	Answers   []reply  `json:"answers,omitempty"`
+	Records   []record `json:"records,omitempty"`
+	Complete  *bool    `json:"complete,omitempty"`
+	Next      hexBytes `json:"next,omitempty"`
+	Data      hexBytes `json:"data,omitempty"`
 }
 
 type record struct {
@@ -146,7 +149,7 @@ type record struct {
 func replyOf(asked *verify.Receipt, c *verify.Claim) *reply {
 	r := &reply{Root: c.Root[:]}
 	if s := c.Signed; s != nil {
-		r.Epoch, r.TimeMillis = &s.Epoch, new(s.Time.UnixMilli())
+		r.Epoch, r.TimeMillis, r.Lost = &s.Epoch, new(s.Time.UnixMilli()), s.Lost
 	}
 	if a := c.Answer; a != nil {
 		r.Key, r.Present, r.Value = asked.Key, &a.Present, a.Value

@@ -12,7 +12,7 @@ export async function answerVectors(library, file) {
   const sparse = (object) =>
     Object.fromEntries(Object.entries(object).filter(([name, v]) => name === "present" ? v !== undefined : v && v.length !== 0));
   const optional = (bytes) => bytes && toHex(bytes);
-  const ofHeader = (header) => header && { epoch: header.epoch, root: toHex(header.root), time_ms: header.timeMs };
+  const ofHeader = ({ header, lost }) => header && { epoch: header.epoch, root: toHex(header.root), time_ms: header.timeMs, lost };
   const ofAnswer = (a) => ({
     present: a.present,
     value: optional(a.value),
@@ -49,7 +49,7 @@ export async function answerVectors(library, file) {
         return ofAnswer({ answers: verifier.checkDiff(root, spans, held, question.keysOnly, proofs[0]) });
       }
       case "signed_root":
-        return ofHeader(verifier.checkSignedRoot(hex(v.data)).header);
+        return ofHeader(verifier.checkSignedRoot(hex(v.data)));
       case "consistency":
         checkConsistency({ size: v.older_size ?? 0, hash: hex(v.older_hash) }, { size: v.newer_size ?? 0, hash: hex(v.newer_hash) }, proofs);
         return {};
@@ -58,7 +58,7 @@ export async function answerVectors(library, file) {
         return {};
       case "receipt": {
         const shown = verifier.checkReceipt(hex(v.data), v.root && root, v.epoch);
-        return { ...ofAnswer(shown), ...ofHeader(shown.header) };
+        return { ...ofAnswer(shown), ...ofHeader(shown) };
       }
       default:
         throw new Error(`${v.name}: unknown kind ${v.kind}`);

@@ -1,0 +1,432 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/sys/bucket/buckettest"
+	"github.com/shardroot/shardroot/internal/sys/lockfile"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// A drill has three machines and a bucket, and what an operator keeps away from them.
+type drill struct {
+	*testing.T
+	bucket       *buckettest.Server
+	url          string
+	dir, offline string
+	archivePort  int
+	// current is the folder that init last wrote. running are the processes that serve it.
+	current string
+	running []*exec.Cmd
+}
+
+// startDrill founds a registry with an archive and three recovery keys.
+func startDrill(t *testing.T, initFlags ...string) *drill {
+	d := &drill{T: t, bucket: buckettest.Start(t, devcluster.FreePorts), dir: t.TempDir(), offline: t.TempDir(), archivePort: devcluster.FreePorts(2)}
+	d.url, d.current = d.bucket.Place("registry").URL, filepath.Join(d.dir, "first")
+	machines := "host,port,domain\n"
+	for i := range 3 {
+		machines += fmt.Sprintf("127.0.0.1,%d,rack-%d\n", devcluster.FreePorts(5), i)
+	}
+	Check(t, os.WriteFile(d.kept("machines.csv"), []byte(machines), 0o600))
+	d.run(append([]string{"init", "--dir", d.current, "--machines", d.kept("machines.csv"), "--shards=6", "--slots=64", "--page-records=16"}, initFlags...)...).want(t, 0, "")
+	t.Cleanup(d.kill)
+	d.serveAll()
+	d.addArchive()
+	for _, key := range []string{"k1", "k2", "k3"} {
+		d.run("recovery-key", "new", d.kept(key)).want(t, 0, "offline")
+	}
+	return d
+}
+
+func (d *drill) kept(name string) string { return filepath.Join(d.offline, name) }
+
+func (d *drill) run(args ...string) Output {
+	d.Helper()
+	return runWith(d.T, d.bucket.Environment(), args...)
+}
+
+// operate runs a command with the config that init last wrote.
+func (d *drill) operate(args ...string) Output {
+	d.Helper()
+	return d.run(append(args, "--config", filepath.Join(d.current, registry.ClientFile))...)
+}
+
+func (d *drill) appoint(keys ...string) {
+	d.Helper()
+	args := []string{"recovery-key", "appoint"}
+	for _, key := range keys {
+		args = append(args, d.kept(key+registry.PublicSuffix))
+	}
+	d.operate(args...).want(d.T, 0, "a restore takes")
+	d.awaitCharter()
+}
+
+func (d *drill) awaitCharter() {
+	d.Helper()
+	Eventually(d, func() error {
+		if out := d.operate("recovery-key", "list", "--json"); !strings.Contains(out.Stdout, `"backed_up":true`) {
+			return fmt.Errorf("got %+v", out)
+		}
+		return nil
+	})
+}
+
+// keepOffline copies the configs and the authority away from the machines.
+func (d *drill) keepOffline() {
+	for _, name := range []string{registry.ClientFile, registry.ReaderFile, registry.AuthorityFile} {
+		Check(d, os.WriteFile(d.kept(name), readFile(d.T, filepath.Join(d.current, name)), 0o600))
+	}
+}
+
+func (d *drill) serve(folder string) {
+	log, err := os.OpenFile(filepath.Join(d.dir, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	Check(d, err)
+	defer log.Close()
+	cmd := daemon.Child(context.Background(), []string{Binary(d), "serve", folder, "--memory=256MiB"}, log)
+	Check(d, cmd.Start())
+	d.running = append(d.running, cmd)
+}
+
+func (d *drill) machines() []string {
+	folders, err := filepath.Glob(filepath.Join(d.current, "machines", "*"))
+	Check(d, err)
+	return folders
+}
+
+func (d *drill) serveAll() {
+	for _, folder := range d.machines() {
+		d.serve(folder)
+	}
+	Eventually(d, func() error {
+		if out := d.operate("put", "started", filepath.Base(d.current)); out.Code != 0 {
+			return fmt.Errorf("got %+v", out)
+		}
+		return nil
+	})
+}
+
+func (d *drill) addArchive() {
+	folder := filepath.Join(d.current, "machines", "archive")
+	invitation := d.operate("invite", "127.0.0.1", "--archive", "--bucket", d.url, fmt.Sprint("--port=", d.archivePort)).want(d.T, 0, "").Stdout
+	d.run("join", "--no-serve", folder, strings.TrimSpace(invitation)).want(d.T, 0, "")
+	d.serve(folder)
+}
+
+func (d *drill) awaitBackedUp(epoch uint64) {
+	d.Helper()
+	awaitBackedUp(d.T, &Cluster{Client: Open(d, filepath.Join(d.current, registry.ReaderFile))}, epoch)
+}
+
+// kill ends every process at once, as a power cut does, and waits until their ports are free.
+func (d *drill) kill() {
+	for _, cmd := range d.running {
+		_ = syscall.Kill(cmd.Process.Pid, syscall.SIGKILL) // It may have ended. Its children die with it.
+	}
+	for _, cmd := range d.running {
+		_ = cmd.Wait() // It was killed.
+	}
+	if d.running = nil; d.Failed() {
+		log := readFile(d.T, filepath.Join(d.dir, "log"))
+		d.Logf("%s", log[max(0, len(log)-20000):])
+	}
+	folders, _ := filepath.Glob(filepath.Join(d.current, "machines", "*", "*", registry.DataDir))
+	Eventually(d, func() error {
+		if i := slices.IndexFunc(folders, func(dir string) bool { return lockfile.Holder(dir) != 0 }); i >= 0 {
+			return fmt.Errorf("%s is in use", folders[i])
+		}
+		return nil
+	})
+}
+
+func (d *drill) restoreArgs(name string, keys ...string) []string {
+	args := []string{"--config", d.kept(registry.ReaderFile), "init", "--dir", filepath.Join(d.dir, name), "--from", d.url, "--machines", d.kept("machines.csv"), "--json"}
+	for _, key := range keys {
+		args = append(args, "--recovery-key", d.kept(key))
+	}
+	return args
+}
+
+type restoredJSON struct {
+	Log        uint64    `json:"log"`
+	FirstEpoch uint64    `json:"first_epoch"`
+	Base       uint64    `json:"base_epoch"`
+	BaseTime   time.Time `json:"base_time"`
+}
+
+// restore runs init --from, and does not start the result.
+func (d *drill) restore(name string, keys ...string) (done restoredJSON) {
+	d.Helper()
+	out := d.run(d.restoreArgs(name, keys...)...).want(d.T, 0, "")
+	if Check(d, json.Unmarshal([]byte(out.Stdout), &done)); strings.Contains(out.Stderr, "lacks the roots") {
+		d.Errorf("the restore warned: %s", out.Stderr)
+	}
+	d.current = filepath.Join(d.dir, name)
+	return done
+}
+
+// A toldClient records each loss that it is told of.
+type toldClient struct {
+	*client.Client
+	losses chan client.Loss
+}
+
+// open returns a client with a config from before the loss.
+func (d *drill) open(known *verify.SignedRoot) toldClient {
+	config, err := client.LoadConfig(d.kept(registry.ClientFile))
+	Check(d, err)
+	c := toldClient{losses: make(chan client.Loss, 16)}
+	options := client.Options{OnLoss: func(loss client.Loss) { c.losses <- loss }}
+	if known != nil {
+		options.KnownRoot = known.Bytes()
+	}
+	c.Client, err = client.New(config, options)
+	Check(d, err)
+	d.Cleanup(c.Close)
+	return c
+}
+
+// put seals a write, which a client that has waited through an outage may have to make again.
+func (c toldClient) put(t *testing.T, key, value string) (epoch uint64) {
+	t.Helper()
+	Eventually(t, func() error {
+		r, err := c.Put(t.Context(), []byte(key), []byte(value))
+		if epoch = r.Epoch; err == nil && r.Outcome != client.Sealed {
+			err = fmt.Errorf("got %+v", r)
+		}
+		return err
+	})
+	return epoch
+}
+
+func (c toldClient) get(t *testing.T, key string, minEpoch uint64) (answer *client.Answer) {
+	t.Helper()
+	Eventually(t, func() (err error) {
+		answer, err = c.Get(t.Context(), []byte(key), client.MinEpoch(minEpoch))
+		return err
+	})
+	return answer
+}
+
+// wantLoss requires that c has been told of one loss after a base, or with a zero base of none.
+func (c toldClient) wantLoss(t *testing.T, base uint64) {
+	t.Helper()
+	var got []uint64
+	for len(c.losses) > 0 {
+		got = append(got, (<-c.losses).Base)
+	}
+	if want := slices.DeleteFunc([]uint64{base}, func(e uint64) bool { return e == 0 }); !slices.Equal(got, want) {
+		t.Errorf("the client was told of losses after the epochs %v, want %v", got, want)
+	}
+}
+
+// browserScript reads each key that it is given, with the status page's own copy of the browser client.
+const browserScript = `
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+const { Client } = await import("data:text/javascript;base64," + readFileSync(process.argv[1], "base64"));
+const config = JSON.parse(readFileSync(process.argv[2], "utf8"));
+const lostAfter = [];
+const client = await Client.create({ registryKey: config.registry_key, nodes: config.seeds, onLoss: ({ base }) => lostAfter.push(base) });
+for await (const line of createInterface({ input: process.stdin })) {
+  const [key, minEpoch] = line.split(" ");
+  const answer = await client.get(key, { minEpoch: Number(minEpoch) }).then(({ value }) => new TextDecoder().decode(value), (error) => "failed: " + error);
+  console.log(answer, JSON.stringify(lostAfter));
+}
+`
+
+// browser starts that, and returns what requires its answer.
+func (d *drill) browser() (want func(key string, minEpoch uint64, answer string)) {
+	if _, err := exec.LookPath("node"); err != nil {
+		Lacks(d, "node", err)
+	}
+	cmd := exec.CommandContext(d.Context(), "node", "--input-type=module", "-e", browserScript, "../../app/webui/static/shardroot.js", d.kept(registry.ReaderFile))
+	in, err := cmd.StdinPipe()
+	Check(d, err)
+	out, err := cmd.StdoutPipe()
+	Check(d, err)
+	cmd.Stderr = os.Stderr
+	Check(d, cmd.Start())
+	d.Cleanup(func() { _ = cmd.Wait() }) // The test's context has ended it.
+	lines := bufio.NewScanner(out)
+	return func(key string, minEpoch uint64, answer string) {
+		d.Helper()
+		Eventually(d, func() error {
+			if _, err := fmt.Fprintln(in, key, minEpoch); err != nil || !lines.Scan() {
+				d.Fatalf("the browser client has ended: %v", err)
+			} else if lines.Text() != answer {
+				return fmt.Errorf("the browser client says %q, want %q", lines.Text(), answer)
+			}
+			return nil
+		})
+	}
+}
+
+// An acknowledgement is that of the keys of one write or transaction, each of which has its own name for a value.
+type acknowledgement struct {
+	keys  []string
+	epoch uint64
+	at    time.Time
+}
+
+// load writes new keys in every shard, plainly, in transactions and under a kept prefix, until stop is called.
+func load(c *client.Client) (stop func() []acknowledgement) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var writers sync.WaitGroup
+	var mu sync.Mutex
+	var all []acknowledgement
+	for w := range 90 {
+		writers.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				name := fmt.Sprintf("%c%d.%d", '!'+w, w, n)
+				keys := [][]string{{name}, {"kept/" + name}, {name + "/a", "\xf0" + name + "/b"}}[w%3]
+				var txn client.Txn
+				for _, key := range keys {
+					txn.Writes = append(txn.Writes, client.Write{Key: []byte(key), Value: []byte(key)})
+				}
+				var r client.Result
+				if len(keys) > 1 {
+					r, _ = c.Commit(ctx, txn) // Only acknowledgements count.
+				} else {
+					r, _ = c.Put(ctx, txn.Writes[0].Key, txn.Writes[0].Value)
+				}
+				mu.Lock()
+				if r.Outcome == client.Sealed {
+					all = append(all, acknowledgement{keys, r.Epoch, time.Now()})
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	return func() []acknowledgement {
+		cancel()
+		writers.Wait()
+		return all
+	}
+}
+
+// TestTheDrill is that of docs/recovery.md.
+func TestTheDrill(t *testing.T) {
+	t.Parallel()
+	d := startDrill(t)
+	d.appoint("k1", "k2", "k3")
+	d.operate("keep-history", "kept/").want(t, 0, "")
+	for _, name := range []string{"good", "gone"} {
+		d.operate("issue", "publisher", name, "--all-keys", "--out", d.kept(name)).want(t, 0, "")
+	}
+	d.operate("revoke", "publisher", "gone").want(t, 0, "")
+	d.awaitCharter()
+	d.keepOffline()
+
+	c, early, browser := d.open(nil), d.open(nil), d.browser()
+	first := c.put(t, "kept/a", "1")
+	second := c.put(t, "kept/a", "2")
+	receipt := early.get(t, "kept/a", second).Receipt()
+	browser("kept/a", second, "2 []")
+	stop := load(c.Client)
+	d.awaitBackedUp(c.put(t, "under load", "") + 6)
+	d.run(d.restoreArgs("too soon", "k1", "k2")...).want(t, 4, "is still sealing")
+
+	d.kill()
+	acknowledged := stop()
+	Check(t, os.RemoveAll(d.current))
+	d.run(d.restoreArgs("second", "k3")...).want(t, 1, "takes 2 of the registry's 3")
+	done := d.restore("second", "k3", "k1")
+	d.serveAll()
+
+	after := c.put(t, "kept/a", "3")
+	if done.Log != 1 || done.FirstEpoch != verify.LogEpochs || after <= done.FirstEpoch {
+		t.Fatalf("got %+v and a write in epoch %d, want root log 1", done, after)
+	}
+	var have map[string]string
+	Eventually(t, func() error { // A shard may still be loading.
+		have = map[string]string{}
+		for segment, err := range c.Range(t.Context(), verify.Question{}) {
+			if err != nil {
+				return err
+			}
+			for _, r := range segment.Records {
+				have[string(r.Key)] = string(r.Value)
+			}
+		}
+		return nil
+	})
+	lost, last := 0, time.Time{}
+	for _, a := range acknowledged {
+		for _, key := range a.keys {
+			if declared := c.Key().IsLost(a.epoch); declared != (a.epoch > done.Base) || declared == (have[key] == key) {
+				t.Errorf("%q was acknowledged with epoch %d, after which the base is %d; it is now %q, and declared lost: %v", key, a.epoch, done.Base, have[key], declared)
+			}
+		}
+		if last = a.at; a.epoch > done.Base {
+			lost++
+		}
+	}
+	for key := range maps.Keys(have) {
+		if name, isPart := strings.CutSuffix(key, "/a"); isPart && key != "kept/a" && have["\xf0"+name+"/b"] == "" {
+			t.Errorf("only half of the transaction %q is there", name)
+		}
+	}
+	t.Logf("%d of %d acknowledgements were lost; the last came %v after the base", lost, len(acknowledged), last.Sub(done.BaseTime))
+	if told := len(c.losses) > 0; lost > 0 && !told || lost == len(acknowledged) {
+		t.Errorf("%d of %d were lost, and the publisher was told: %v", lost, len(acknowledged), told)
+	}
+
+	// Readers carry on from a root before the base, running or started again.
+	for _, reader := range []toldClient{early, d.open(must(verify.ParseSignedRoot(receipt.SignedRoot)))} {
+		if got := reader.get(t, "kept/a", after); string(got.Value) != "3" {
+			t.Errorf("got %q, want 3", got.Value)
+		}
+		reader.wantLoss(t, 0)
+	}
+	browser("kept/a", after, "3 []")
+	if claim, err := verify.NewVerifier(c.Key()).CheckReceipt(receipt); err != nil || claim.Signed.Lost {
+		t.Errorf("the old receipt gives %+v (%v), want it to hold", claim, err)
+	}
+	var versions []uint64
+	for v, err := range c.History(t.Context(), []byte("kept/a"), 0) {
+		Check(t, err)
+		versions = append(versions, v.Epoch)
+	}
+	if want := []uint64{after, second, first}; !slices.Equal(versions, want) {
+		t.Errorf("got versions of the epochs %v, want %v", versions, want)
+	}
+	if v, err := c.GetAsOf(t.Context(), []byte("kept/a"), first); err != nil || string(v.Value) != "1" {
+		t.Errorf("as of epoch %d got %+v (%v), want 1", first, v, err)
+	}
+	if root, err := c.RootAt(t.Context(), done.BaseTime.Add(time.Millisecond)); !errors.Is(err, client.ErrAmbiguousTime) {
+		t.Errorf("just after the base got the root %+v (%v), want none", root, err)
+	}
+	for name, code := range map[string]int{"good": 0, "gone": 4} {
+		d.run("--config", filepath.Join(d.kept(name), registry.ClientFile), "put", name, "v").want(t, code, "")
+	}
+	if r, err := c.Commit(t.Context(), client.Txn{Writes: []client.Write{{Key: []byte("!")}, {Key: []byte("\xfe")}}}); err != nil || r.Outcome != client.Sealed {
+		t.Errorf("a transaction ended %+v (%v)", r, err)
+	}
+	d.operate("ready").want(t, 0, "")
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
