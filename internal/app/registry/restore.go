@@ -31,8 +31,9 @@ import (
 // This file makes the folders of a registry that goes on from its backup, under the same key. docs/recovery.md has the rules.
 
 const (
-	// restoringFile marks a folder that Restore has yet to finish, and so may empty.
-	restoringFile = "restoring"
+	restoringName = "restore"
+	// restoringFile is the lock of a folder that Restore has yet to finish, and so may empty.
+	restoringFile = restoringName + "." + lockfile.Name
 	scratchDir    = "scratch"
 )
 
@@ -130,7 +131,7 @@ func beginRestoring(dir string) (*lockfile.Held, error) {
 			return nil, err
 		}
 	}
-	held, err := lockfile.LockFile(mark)
+	held, err := lockfile.LockFile(filepath.Join(dir, restoringName))
 	if err != nil {
 		return nil, err
 	} else if err := errors.Join(syncPath(dir), emptyRestoring(dir)); err != nil {

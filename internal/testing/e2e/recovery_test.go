@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -429,4 +430,188 @@ func must[T any](v T, err error) T {
 		panic(err)
 	}
 	return v
+}
+
+const quickBeats = "--epoch-interval=250ms"
+
+// loseLastEpochs kills the cluster after lose has run with the bucket down.
+func (d *drill) loseLastEpochs(backedUp uint64, lose func()) {
+	d.awaitBackedUp(backedUp)
+	d.bucket.Inject(buckettest.Down)
+	lose()
+	d.kill()
+	d.bucket.Inject(nil)
+}
+
+func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
+	t.Parallel()
+	released, d := Release(t, FifthRelease), startDrill(t, quickBeats)
+	d.appoint("k1")
+	d.operate("keep-history", "kept/").want(t, 0, "")
+	d.keepOffline()
+	c, browser, old := d.open(nil), d.browser(), d.current
+	stayed := c.put(t, "kept/a", "stays")
+	var lost *client.Answer
+	d.loseLastEpochs(stayed, func() {
+		// An object may have been on its way.
+		c.get(t, "kept/a", c.put(t, "kept/a", "stays")+8)
+		lost = c.get(t, "kept/a", c.put(t, "kept/a", "lost"))
+		browser("kept/a", lost.Epoch, "lost []")
+		RunProgram(t, released, "", "--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--min-epoch=", lost.Epoch)).want(t, 0, "lost")
+	})
+	Check(t, os.WriteFile(d.kept("receipt"), lost.Receipt().Bytes(), 0o600))
+	done := d.restore("second", "k1")
+	d.serveAll()
+
+	restarted := d.open(lost.Signed)
+	for _, reader := range []toldClient{c, restarted} {
+		if got := reader.get(t, "kept/a", done.FirstEpoch+1); string(got.Value) != "stays" {
+			t.Errorf("got %q, want the value from before the base", got.Value)
+		}
+		reader.wantLoss(t, done.Base)
+	}
+	browser("kept/a", done.FirstEpoch+1, fmt.Sprintf("stays [%d]", done.Base))
+	if _, err := c.Get(t.Context(), []byte("kept/a"), client.AtEpoch(lost.Epoch)); !errors.Is(err, client.ErrLost) {
+		t.Errorf("a read of a lost epoch gave %v", err)
+	} else if v, err := d.open(nil).GetAsOf(t.Context(), []byte("kept/a"), lost.Epoch); !errors.Is(err, client.ErrLost) {
+		t.Errorf("as of a lost epoch got %+v (%v)", v, err)
+	} else if root, err := c.Root(t.Context(), client.AtEpoch(1)); err != nil || root.Lost {
+		t.Errorf("the root of epoch 1 is %+v (%v)", root, err)
+	}
+	d.operate("verify", d.kept("receipt")).want(t, 0, "LOST")
+	d.run("--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--epoch=", lost.Epoch)).want(t, 6, "lost when the registry was restored")
+	for _, args := range [][]string{{"get", "kept/a"}, {"root"}, {"put", "released", "v"}} {
+		if out := RunProgram(t, released, "", append(args, "--config", d.kept(registry.ClientFile))...); out.Code == 0 || out.Stdout != "" {
+			t.Errorf("a released client's %q gave %+v, want a failure", args, out)
+		} else {
+			t.Logf("a released client's %q: %d %s", args, out.Code, out.Stderr)
+		}
+	}
+	d.operate("get", "released").want(t, 3, "")
+
+	// The old cluster returns to the same addresses, and seals on while its archive is away.
+	d.kill()
+	d.current = old
+	for _, folder := range d.machines() {
+		if filepath.Base(folder) != "archive" {
+			d.serve(folder)
+		}
+	}
+	unaware := d.open(nil)
+	epoch := unaware.put(t, "kept/a", "old cluster")
+	if !c.Key().IsLost(epoch) {
+		t.Errorf("the old cluster has sealed epoch %d, which is not declared lost", epoch)
+	}
+	if got, err := c.Get(t.Context(), []byte("kept/a")); err == nil {
+		t.Errorf("a client that has seen the hand-over read %q from the old cluster", got.Value)
+	}
+	d.serve(filepath.Join(old, "machines", "archive"))
+	Eventually(t, func() error {
+		if stopped, err := filepath.Glob(filepath.Join(old, "machines", "*", "sealer-*", "handed-over")); err != nil || len(stopped) < 3 {
+			return fmt.Errorf("only %q have stopped: %w", stopped, err)
+		}
+		return nil
+	})
+	d.kill()
+	sealer := must(filepath.Glob(filepath.Join(old, "machines", "*", "sealer-1")))[0]
+	if out := d.run("sealer", "--dir", sealer); out.Code == 0 || !strings.Contains(out.Stderr, "restored on another cluster") {
+		t.Errorf("an old sealer's next start gave %+v", out)
+	}
+
+	// The new cluster never had an archive, so a second restore loses all of its log.
+	again := d.restore("third", "k1")
+	if again.Log != 2 || again.Base != done.Base {
+		t.Fatalf("got %+v, want root log 2 from epoch %d", again, done.Base)
+	}
+	d.serveAll()
+	for _, reader := range []toldClient{c, unaware} {
+		if got := reader.get(t, "kept/a", again.FirstEpoch+1); string(got.Value) != "stays" {
+			t.Errorf("got %q, want the value from before the base", got.Value)
+		}
+		reader.wantLoss(t, done.Base)
+	}
+	browser("kept/a", again.FirstEpoch+1, fmt.Sprintf("stays [%d,%[1]d]", done.Base))
+}
+
+func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
+	t.Parallel()
+	d := startDrill(t, quickBeats)
+	d.keepOffline()
+	c, sleeper := d.open(nil), d.open(nil)
+	sleeper.get(t, "a", c.put(t, "a", "first log"))
+	d.awaitBackedUp(1)
+	d.run(d.restoreArgs("none", "k1")...).want(t, 1, "has appointed no recovery keys")
+	d.appoint("k1")
+	d.appoint("k2")
+	if chain := c.get(t, "a", c.put(t, "b", "")).Signed.Successions; len(chain) != 1 {
+		t.Errorf("got %d successions, want the one that dismisses k1", len(chain))
+	}
+	seal(t, c.Client, 0, 3000)
+	d.awaitBackedUp(c.put(t, "b", "first log"))
+	d.kill()
+	d.run(d.restoreArgs("dismissed", "k1")...).want(t, 1, "is not one of the 1 recovery keys")
+
+	// One restore is killed when it has signed, and another finds that the bucket refuses its claim.
+	claiming := make(chan struct{})
+	d.bucket.Inject(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if r.Method != http.MethodPut {
+			server.ServeHTTP(w, r)
+			return
+		}
+		close(claiming)
+		buckettest.Hang(w, r, server)
+	})
+	interrupted := exec.CommandContext(t.Context(), Binary(t), d.restoreArgs("second", "k2")...)
+	interrupted.Env = append(os.Environ(), d.bucket.Environment()...)
+	Check(t, interrupted.Start())
+	<-claiming
+	_, _ = interrupted.Process.Kill(), interrupted.Wait() // It had no time to end.
+	if leaked := must(filepath.Glob(filepath.Join(d.dir, "second", "machines", "*", "*", "process.json"))); len(leaked) > 0 {
+		t.Errorf("%q could start before the bucket had the hand-over", leaked)
+	}
+	d.bucket.Inject(buckettest.Full)
+	d.run(d.restoreArgs("second", "k2")...).want(t, 1, "record the hand-over")
+	d.bucket.Inject(nil)
+	second := d.restore("second", "k2")
+	if second.Log != 3 {
+		t.Errorf("got root log %d, want 3, since the key has signed for two others", second.Log)
+	}
+	d.run(d.restoreArgs("second", "k2")...).want(t, 1, "is not empty")
+	d.serveAll()
+	d.addArchive()
+
+	// A sealer that loses its disk gets the roots of both logs again.
+	d.awaitBackedUp(c.put(t, "c", "second log"))
+	d.kill()
+	Check(t, os.RemoveAll(must(filepath.Glob(filepath.Join(d.current, "machines", "*", "sealer-2", registry.DataDir)))[0]))
+	d.serveAll()
+	Eventually(t, func() error {
+		if out := d.operate("ready"); out.Code != 0 {
+			return fmt.Errorf("got %+v", out)
+		}
+		return nil
+	})
+	d.operate("revoke", "publisher", "founder", "--unlisted").want(t, 0, "")
+	d.awaitCharter()
+	want, last := contents(t, Open(t, filepath.Join(d.current, registry.ReaderFile))), newestEpoch(t, c.Client)
+	d.awaitBackedUp(last)
+	d.kill()
+	if got := reportOf(t, d.run("verify-export", d.url, "--config", d.kept(registry.ReaderFile), "--json")); got.Epoch < last {
+		t.Errorf("the backup is of epoch %d, want %d or later", got.Epoch, last)
+	}
+	third := d.restore("third", "k2")
+	if third.Log != 4 || third.Base < last {
+		t.Fatalf("got %+v, want root log 4 from epoch %d or later", third, last)
+	}
+	d.serveAll()
+	want["started"] = "third"
+	sleeper.get(t, "started", newestEpoch(t, Open(t, filepath.Join(d.current, registry.ReaderFile))))
+	if got := contents(t, sleeper.Client); !maps.Equal(got, want) {
+		t.Errorf("got %d records, want the %d of the base", len(got), len(want))
+	}
+	sleeper.wantLoss(t, 0)
+	d.run("--config", d.kept(registry.ClientFile), "put", "revoked", "v").want(t, 4, "")
+	if log := string(readFile(t, filepath.Join(d.dir, "log"))); strings.Contains(log, "missing on every sealer") {
+		t.Error("the sealers lack some old roots")
+	}
 }

@@ -65,6 +65,9 @@ func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.P
 	if err != nil {
 		return none, err
 	}
+	if *known > 0 && verify.LogOf(*known-1) < verify.LogOf(s.Checkpoint.Size-1) {
+		*known = 0 // To a witness, the log after a hand-over is another.
+	}
 	for range maxConflicts {
 		var consistency []tlog.Hash
 		if size := s.Checkpoint.Size; *known > size {
