@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file decides which epochs are given up, for the retention or the disk budget, and deletes their volumes.
@@ -105,11 +106,11 @@ func (u *upkeep) retained(r wire.PastRetention) (first uint64, err error) {
 		err = errors.Join(err, failed)
 		return err != nil || now.Time.Sub(root.Time) > r.For
 	}
-	back := uint64(1)
-	for back <= first && !expired(first-back) {
+	back, inLog := uint64(1), first-verify.LogStart(first)
+	for back <= inLog && !expired(first-back) {
 		back *= 2
 	}
-	from, to := first-min(first, back-1), first-back/2
+	from, to := first-min(inLog, back-1), first-back/2
 	return from + uint64(sort.Search(int(to-from), func(i int) bool { return !expired(from + uint64(i)) })), err
 }
 

@@ -2,11 +2,11 @@ package wire
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
-	"github.com/shardroot/shardroot/verify"
 )
 
 // An Amendment is a change to the sealers' state that no node's report causes.
@@ -60,17 +60,12 @@ func (a *Appointment) Walk(c *codec.C) { WalkKeys(c, &a.Keys) }
 
 // Equal reports whether it names just those keys, in that order.
 func (a *Appointment) Equal(keys []ed25519.PublicKey) bool {
-	return verify.RecoveryHash(a.Keys) == verify.RecoveryHash(keys)
+	return slices.EqualFunc(a.Keys, keys, func(x, y ed25519.PublicKey) bool { return x.Equal(y) })
 }
 
-// WalkKeys walks a list of Ed25519 keys.
+// WalkKeys walks a list of keys, whose lengths are for verify.ValidateRecoveryKeys to check.
 func WalkKeys(c *codec.C, keys *[]ed25519.PublicKey) {
-	codec.Each(c, keys, func(c *codec.C, key *ed25519.PublicKey) {
-		if c.Decoding() {
-			*key = make([]byte, ed25519.PublicKeySize)
-		}
-		c.Fixed(*key)
-	})
+	codec.Each(c, keys, func(c *codec.C, key *ed25519.PublicKey) { c.Bytes((*[]byte)(key)) })
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.

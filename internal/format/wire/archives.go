@@ -150,7 +150,10 @@ func (r *PastRetention) Walk(c *codec.C) {
 
 // First returns the first epoch that r keeps by the count of epochs. By the roots' times it may keep more.
 func (r PastRetention) First(epochInterval time.Duration) uint64 {
-	return r.Until - min(r.Until, uint64(r.For/max(1, epochInterval)))
+	if first := EpochsBack(r.Until, uint64(r.For/max(1, epochInterval))); IsSealed(first) {
+		return first
+	}
+	return 0
 }
 
 // MaxReportedParts bounds the parts of ArchiveReport.Kept.

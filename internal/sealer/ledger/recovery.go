@@ -18,6 +18,11 @@ func (l *Ledger) appoint(a *wire.Appointment) error {
 	if err := verify.ValidateRecoveryKeys(a.Keys); err != nil && len(a.Keys) > 0 {
 		return err
 	}
+	given := a.Keys // They lie in the entry's memory.
+	a = new(wire.Appointment)
+	for _, key := range given {
+		a.Keys = append(a.Keys, slices.Clone(key))
+	}
 	switch pending := l.Reseating; {
 	case pending != nil && pending.Appoints != nil && pending.Appoints.Equal(a.Keys):
 		return nil // The request was repeated.

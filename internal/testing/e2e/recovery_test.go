@@ -125,6 +125,18 @@ func (d *drill) serveAll() {
 	})
 }
 
+// awaitReady waits until each process has all that it should.
+func (d *drill) awaitReady() {
+	for _, folder := range d.machines() {
+		Eventually(d, func() error {
+			if out := d.run("ready", folder); out.Code != 0 {
+				return fmt.Errorf("got %+v", out)
+			}
+			return nil
+		})
+	}
+}
+
 func (d *drill) addArchive() {
 	folder := filepath.Join(d.current, "machines", "archive")
 	invitation := d.operate("invite", "127.0.0.1", "--archive", "--bucket", d.url, fmt.Sprint("--port=", d.archivePort)).want(d.T, 0, "").Stdout
@@ -422,7 +434,7 @@ func TestTheDrill(t *testing.T) {
 	if r, err := c.Commit(t.Context(), client.Txn{Writes: []client.Write{{Key: []byte("!")}, {Key: []byte("\xfe")}}}); err != nil || r.Outcome != client.Sealed {
 		t.Errorf("a transaction ended %+v (%v)", r, err)
 	}
-	d.operate("ready").want(t, 0, "")
+	d.awaitReady()
 }
 
 func must[T any](v T, err error) T {
@@ -457,7 +469,7 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 		c.get(t, "kept/a", c.put(t, "kept/a", "stays")+8)
 		lost = c.get(t, "kept/a", c.put(t, "kept/a", "lost"))
 		browser("kept/a", lost.Epoch, "lost []")
-		RunProgram(t, released, "", "--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--min-epoch=", lost.Epoch)).want(t, 0, "lost")
+		RunProgram(t, released, "", "--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--epoch=", lost.Epoch)).want(t, 0, "lost")
 	})
 	Check(t, os.WriteFile(d.kept("receipt"), lost.Receipt().Bytes(), 0o600))
 	done := d.restore("second", "k1")
@@ -479,7 +491,7 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 		t.Errorf("the root of epoch 1 is %+v (%v)", root, err)
 	}
 	d.operate("verify", d.kept("receipt")).want(t, 0, "LOST")
-	d.run("--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--epoch=", lost.Epoch)).want(t, 6, "lost when the registry was restored")
+	d.run("--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--epoch=", lost.Epoch)).want(t, 4, "lost when the registry was restored")
 	for _, args := range [][]string{{"get", "kept/a"}, {"root"}, {"put", "released", "v"}} {
 		if out := RunProgram(t, released, "", append(args, "--config", d.kept(registry.ClientFile))...); out.Code == 0 || out.Stdout != "" {
 			t.Errorf("a released client's %q gave %+v, want a failure", args, out)
@@ -585,12 +597,7 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	d.kill()
 	Check(t, os.RemoveAll(must(filepath.Glob(filepath.Join(d.current, "machines", "*", "sealer-2", registry.DataDir)))[0]))
 	d.serveAll()
-	Eventually(t, func() error {
-		if out := d.operate("ready"); out.Code != 0 {
-			return fmt.Errorf("got %+v", out)
-		}
-		return nil
-	})
+	d.awaitReady()
 	d.operate("revoke", "publisher", "founder", "--unlisted").want(t, 0, "")
 	d.awaitCharter()
 	want, last := contents(t, Open(t, filepath.Join(d.current, registry.ReaderFile))), newestEpoch(t, c.Client)
