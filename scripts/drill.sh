@@ -20,7 +20,12 @@ kill_all() { { ((${#serving[@]} == 0)) || kill -9 "${serving[@]}" && wait; } 2>/
 start() {
 	export SHARDROOT_CONFIG=$1/client.json
 	for machine in "$1"/machines/*; do serve "$machine"; done
-	for machine in "$1"/machines/*; do until "$program" ready "$machine" >/dev/null 2>&1; do sleep 0.2; done; done
+	local waits=()
+	for machine in "$1"/machines/*; do
+		until "$program" ready "$machine" >/dev/null 2>&1; do sleep 0.2; done &
+		waits+=($!)
+	done
+	wait "${waits[@]}"
 }
 backed_up() { "$program" archives --json | jq -e '.backup | .trouble == null and .epoch != null and .age_seconds < 5' >/dev/null; }
 
@@ -56,8 +61,8 @@ for ((turn = 1; turn <= TURNS; turn++)); do
 	whole=$(now)
 	jq -c --argjson killed "$killed" --argjson began "$began" --argjson written "$written" --argjson whole "$whole" \
 		--argjson base "$(date -d "$(jq -r .base_time "$work/restored")" +%s.%N)" \
-		'def tenths: . * 10 | round / 10; {log, records, lost_s: ($killed - $base | tenths), init_s: ($written - $began | tenths), all_replicas_s: ($whole - $began | tenths)}' "$work/restored"
+		'def tenths: . * 10 | round / 10; {log, records, lost_s: ($killed - $base | tenths), init_s: ($written - $began | tenths), ready_s: ($whole - $began | tenths)}' "$work/restored"
 done
 # The restored registry takes a load, whose answers are all checked, and is then audited.
-"$program" bench --seed 99 --records 1000 --rate "$RATE" --duration 10s | tail -1 | jq -c '{sealed, wrong}'
+"$program" bench --seed 99 --records 1000 --rate "$RATE" --duration 10s --json | tail -1 | jq -c '{sealed, refused, wrong_answers}'
 "$program" audit

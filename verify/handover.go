@@ -118,14 +118,14 @@ func (k *RegistryKey) Precedes(earlier, later uint64) bool {
 	return earlier <= later && (LogOf(earlier) == LogOf(later) || k.beginsLog(LogOf(later)) && !k.lostBy(earlier, later))
 }
 
-// Gaps returns all the epochs that are lost, in ascending order. Each run ends where a root log starts.
-func (k *RegistryKey) Gaps() (gaps []Run) {
+// Lost returns all the epochs that are lost, in ascending order. Each run ends where a root log starts.
+func (k *RegistryKey) Lost() (lost []Run) {
 	for _, s := range k.successions {
 		if h := s.Handover; h != nil {
-			gaps = append(slices.DeleteFunc(gaps, func(gap Run) bool { return gap.First > h.Base }), Run{h.Base + 1, s.Epoch})
+			lost = append(slices.DeleteFunc(lost, func(run Run) bool { return run.First > h.Base }), Run{h.Base + 1, s.Epoch})
 		}
 	}
-	return gaps
+	return lost
 }
 
 func (h *Handover) walkTerms(c *codec.C) {

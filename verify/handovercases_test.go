@@ -19,19 +19,19 @@ type restoredLog struct {
 	*history
 	key    *verify.RegistryKey
 	hashes map[int64]tlog.Hash
-	gaps   rootlog.Gaps
+	lost   rootlog.Lost
 }
 
 func (l *restoredLog) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	return l.gaps.Fill(tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+	return l.lost.Fill(tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
 		return []tlog.Hash{l.hashes[indexes[0]]}, nil
 	})).ReadHashes(indexes)
 }
 
-// restored returns the log that ends with three epochs after the last hand-over of a key, whose gaps may be given falsely.
-func (h *history) restored(key *verify.RegistryKey, gaps rootlog.Gaps) *restoredLog {
-	l := &restoredLog{h, key, map[int64]tlog.Hash{}, gaps}
-	for epoch := uint64(0); epoch < gaps[len(gaps)-1].End+3; epoch = gaps.Skip(epoch + 1) {
+// restored returns the log that ends with three epochs after the last hand-over of a key, whose lost epochs may be given falsely.
+func (h *history) restored(key *verify.RegistryKey, lost rootlog.Lost) *restoredLog {
+	l := &restoredLog{h, key, map[int64]tlog.Hash{}, lost}
+	for epoch := uint64(0); epoch < lost[len(lost)-1].End+3; epoch = lost.Skip(epoch + 1) {
 		index, hashes, err := rootlog.Append(l.header(epoch), l)
 		for i, hash := range must(hashes, err) {
 			l.hashes[index+int64(i)] = hash
@@ -79,7 +79,7 @@ func (h *history) handedOver(secondBase uint64) (once, twice *restoredLog) {
 	asIs := func(*verify.Succession) {}
 	key := must(h.latest.Succeed(h.handover(h.latest, 8, log1, []int{3, 4}, []int{21, 22, 23}, asIs)))
 	again := must(key.Succeed(h.handover(key, secondBase, log3, []int{21, 22}, []int{31, 32, 33}, asIs)))
-	return h.restored(key, key.Gaps()), h.restored(again, again.Gaps())
+	return h.restored(key, key.Lost()), h.restored(again, again.Lost())
 }
 
 func handoverVectors() []vector {
@@ -124,7 +124,7 @@ func handoverVectors() []vector {
 	intoNext.Signatures = signedAs(h.latest.SuccessionText(log1, intoNext.Sealers), 3, 4)
 	oldOrigin := l.signed(log1, log1+1, chain, 21, 22)
 	oldOrigin.Signatures = signedAs([]byte(h.key.Origin()+"\n1099511627777\n"+oldOrigin.Checkpoint.Hash.String()+"\n"), 21, 22)
-	withLost := h.restored(l.key, rootlog.Gaps{{First: 10, End: log1}})
+	withLost := h.restored(l.key, rootlog.Lost{{First: 10, End: log1}})
 	witnessed := l.signed(log1, log1+1, chain, 21, 22)
 	alice, cosignature := h.witness("alice.example", witnessed.Checkpoint)
 	witnessed.Cosignatures = []verify.Cosignature{cosignature}
@@ -167,7 +167,7 @@ func handoverVectors() []vector {
 		root("hand-over left out", nil, l.signed(log1, log1+1, old, 21, 22), nil),
 		root("the old sealers sign an epoch of the next log", nil, l.signed(log1, log1+1, old, 3, 4), nil),
 		root("the old sealers sign after the hand-over", nil, l.signed(log1, log1+1, chain, 3, 4), nil),
-		root("the sealers of one log sign for a number that was passed over", twice.key, h.restored(l.key, rootlog.Gaps{{First: 9, End: 2 * log1}}).signed(2*log1, 2*log1+1, chain, 21, 22), nil),
+		root("the sealers of one log sign for a number that was passed over", twice.key, h.restored(l.key, rootlog.Lost{{First: 9, End: 2 * log1}}).signed(2*log1, 2*log1+1, chain, 21, 22), nil),
 		root("a succession leads into the next log", nil, by(old, intoNext), nil),
 		root("a new log under the old origin", nil, oldOrigin, nil),
 		root("a lost epoch under a new log's checkpoint", nil, withLost.signed(9, log1+1, chain, 21, 22), nil),
@@ -215,7 +215,7 @@ func TestOnlyAnEpochThatHasStayedPrecedesANewLog(t *testing.T) {
 			t.Errorf("in log %d, epoch %d precedes %d: got %v, want %v", c.key.Log(), c.earlier, c.later, got, c.want)
 		}
 	}
-	if got, want := twice.key.Gaps(), []verify.Run{{First: 8, End: log3}}; !slices.Equal(got, want) {
-		t.Errorf("got the gaps %v, want %v", got, want)
+	if got, want := twice.key.Lost(), []verify.Run{{First: 8, End: log3}}; !slices.Equal(got, want) {
+		t.Errorf("got the lost epochs %v, want %v", got, want)
 	}
 }

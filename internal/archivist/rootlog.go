@@ -63,8 +63,8 @@ func (b *rootsBackup) list(ctx context.Context) error {
 
 func (b *rootsBackup) storeMissing(ctx context.Context) error {
 	done := slices.Collect(maps.Values(b.blocks))
-	for _, gap := range b.key.Load().Gaps() {
-		done = append(done, wire.Epochs(gap))
+	for _, lost := range b.key.Load().Lost() {
+		done = append(done, wire.Epochs(lost))
 	}
 	for _, missing := range (wire.EpochSet{{End: b.directory.Load().Epoch + 1}}).Without(wire.SetOf(done...)) {
 		for first := missing.First - missing.First%objects.BlockEpochs; first < missing.End; first += objects.BlockEpochs {

@@ -284,7 +284,7 @@ func (r *restoring) handOver(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.backup.Claim(ctx, first)
+	return r.backup.RecordHandover(ctx, first)
 }
 
 // writeRoots gives each sealer the root log so far.

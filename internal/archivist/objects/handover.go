@@ -46,8 +46,8 @@ func Handover(ctx context.Context, store bucket.Store, key *verify.RegistryKey, 
 	return signed, key, nil
 }
 
-// ClaimHandover stores the charter that follows a root log, and returns nil only if the store then has no other.
-func ClaimHandover(ctx context.Context, store bucket.Creator, id [32]byte, endedLog uint64, signed *wire.SignedCharter) error {
+// PutHandover stores the charter that follows a root log, and returns nil only if the store then has no other.
+func PutHandover(ctx context.Context, store bucket.Creator, id [32]byte, endedLog uint64, signed *wire.SignedCharter) error {
 	path, data := handoverPath(id, endedLog), codec.Append(nil, charterFile(signed))
 	// A put whose reply was lost is repeated, and then refused, so only what is read back counts.
 	failure := store.Create(ctx, path, bytes.NewReader(data))

@@ -177,7 +177,7 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 		}
 	}
 	p.credit = min(p.credit, 0) + rest
-	tiles := wantedTiles(v, s.key.Load().Gaps(), cmp.Or(s.cfg.LogEpochs, defaultLogEpochs))
+	tiles := wantedTiles(v, s.key.Load().Lost(), cmp.Or(s.cfg.LogEpochs, defaultLogEpochs))
 	for name := range p.files {
 		if name.level == epochLevel && !v.provesAny(name) || name.level != epochLevel && !tiles.has(name) {
 			if e := s.cfg.FS.Remove(s.pastPath(name)); e == nil || errors.Is(e, fs.ErrNotExist) {

@@ -118,10 +118,10 @@ func (s *Service) loggedRoot(epoch uint64) (*Root, error) {
 
 // keepHeaders checks the headers that are new or doubted, and fetches those that fail. Their hashes come first.
 func (s *Service) keepHeaders(v *view, wanted tileSet) error {
-	files, steps, gaps := s.past.files, 0, rootlog.Gaps(s.key.Load().Gaps())
+	files, steps, lost := s.past.files, 0, rootlog.Lost(s.key.Load().Lost())
 	for leaves, width := range wanted.all {
 		if first := leaves.number * tileWidth; leaves.level == 0 {
-			width = int(gaps.Clip(first, first+uint64(width)) - first) // Lost epochs have no headers.
+			width = int(lost.Clip(first, first+uint64(width)) - first) // Lost epochs have no headers.
 		}
 		name := pastName{level: headerLevel, number: leaves.number}
 		if leaves.level > 0 || steps == pastStepFiles {

@@ -32,8 +32,8 @@ type tileSet struct {
 	pins   []uint64
 }
 
-func wantedTiles(v *view, gaps rootlog.Gaps, epochs uint64) tileSet {
-	return tileSet{recent: gaps.Last(epochs+1, v.epoch+1), size: v.latest().root.LogSize, pins: v.pins}
+func wantedTiles(v *view, lost rootlog.Lost, epochs uint64) tileSet {
+	return tileSet{recent: lost.Last(epochs+1, v.epoch+1), size: v.latest().root.LogSize, pins: v.pins}
 }
 
 // tileOver returns the number of the tile that lies over an epoch at some level.

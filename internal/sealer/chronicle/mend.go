@@ -50,9 +50,9 @@ func (r *Roots) Doubts() []uint64 {
 	return slices.Sorted(maps.Keys(r.doubts))
 }
 
-// Read returns whatever is intact of the epochs from first up to end, or up to a gap before that.
+// Read returns whatever is intact of the epochs from first up to end, or up to the first that is lost.
 func (r *Roots) Read(first, end uint64) []wire.StoredRoot {
-	end = r.Gaps().Clip(first, end)
+	end = r.Lost().Clip(first, end)
 	if split := r.firstWide(); first < split && split < end {
 		return append(r.Read(first, split), r.Read(split, end)...)
 	}
@@ -91,7 +91,7 @@ func (r *Roots) Check(first, end uint64) ([]wire.StoredRoot, error) {
 			return nil, err
 		}
 		if epoch == r.settled && !root.Unread {
-			r.settled = r.Gaps().Skip(epoch + 1)
+			r.settled = r.Lost().Skip(epoch + 1)
 		}
 	}
 	return roots, nil

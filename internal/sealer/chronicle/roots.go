@@ -52,12 +52,12 @@ type slots struct {
 	path string
 	size int
 	base uint64 // the number of the first
-	// gaps are the numbers that hand-overs have passed over. They take no room.
-	gaps rootlog.Gaps
+	// lost are the numbers that hand-overs have passed over. They take no room.
+	lost rootlog.Lost
 }
 
 func (s slots) offset(number uint64) int64 {
-	return int64(s.gaps.Place(number)-s.gaps.Place(s.base)) * int64(s.size)
+	return int64(s.lost.Place(number)-s.lost.Place(s.base)) * int64(s.size)
 }
 
 // slotOverhead covers a slot's frame, version and number.
@@ -167,9 +167,9 @@ func newRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) *Roots {
 	r := &Roots{fs: fs, key: key, mending: mending{doubts: map[uint64]bool{}}}
 	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
 	r.signatures.size = signaturesSize(r.Majority(0))
-	r.headers.gaps, r.signatures.gaps = key().Gaps(), key().Gaps()
-	for _, gap := range r.Gaps() {
-		r.hashes.gaps = append(r.hashes.gaps, verify.Run{First: firstHash(gap.First), End: firstHash(gap.End)})
+	r.headers.lost, r.signatures.lost = key().Lost(), key().Lost()
+	for _, run := range r.Lost() {
+		r.hashes.lost = append(r.hashes.lost, verify.Run{First: firstHash(run.First), End: firstHash(run.End)})
 	}
 	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
 		r.files()[i].path = fs.PathJoin(dir, name)
@@ -215,8 +215,8 @@ func (r *Roots) records() []*slots {
 	return files
 }
 
-// Gaps returns the epochs that hand-overs have declared lost. Nothing is stored of them.
-func (r *Roots) Gaps() rootlog.Gaps { return r.headers.gaps }
+// Lost returns the epochs that hand-overs have declared lost. Nothing is stored of them.
+func (r *Roots) Lost() rootlog.Lost { return r.headers.lost }
 
 // Majority returns how many signatures the signed root of an epoch has.
 func (r *Roots) Majority(epoch uint64) int { return len(r.key().Sealers(epoch))/2 + 1 }
@@ -241,7 +241,7 @@ func (r *Roots) signaturesOf(epoch uint64) (_ *slots, err error) {
 		return wide, nil
 	}
 	dir := r.fs.PathDir(r.signatures.path)
-	wide := &slots{path: r.fs.PathJoin(dir, "wide-signatures"), size: signaturesSize(wire.MaxSealers/2 + 1), base: first, gaps: r.Gaps()}
+	wide := &slots{path: r.fs.PathJoin(dir, "wide-signatures"), size: signaturesSize(wire.MaxSealers/2 + 1), base: first, lost: r.Lost()}
 	if wide.file, err = r.fs.OpenReadWrite(wide.path, vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
@@ -318,7 +318,7 @@ func (r *Roots) PutEdge(h *ledger.Head) error {
 	defer r.dirty.Store(true)
 	for i, rest := 0, h.Epoch; rest > 0; i, rest = i+1, rest&(rest-1) {
 		level := bits.TrailingZeros64(rest)
-		if index := tlog.StoredHashIndex(level, int64(rest>>level-1)); !r.Gaps().Has(rest - 1) {
+		if index := tlog.StoredHashIndex(level, int64(rest>>level-1)); !r.Lost().Has(rest - 1) {
 			if err := r.hashes.put(uint64(index), (*wire.Hash)(&h.Inclusion[i]).Walk); err != nil {
 				return err
 			}
@@ -337,7 +337,7 @@ func firstHash(epoch uint64) uint64 { return uint64(tlog.StoredHashCount(int64(e
 
 // write stores the parts that root has.
 func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
-	assert.That(!r.Gaps().Has(epoch), "no root is stored for an epoch that is lost")
+	assert.That(!r.Lost().Has(epoch), "no root is stored for an epoch that is lost")
 	defer r.dirty.Store(true)
 	for i := 0; i < len(root.Hashes) && err == nil; i++ {
 		if root.Hashes[i] != (wire.Hash{}) {
@@ -359,7 +359,7 @@ func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
 
 // Get returns an epoch, with a majority's signatures or with none.
 func (r *Roots) Get(epoch uint64) (root wire.LoggedRoot, err error) {
-	if r.Gaps().Has(epoch) {
+	if r.Lost().Has(epoch) {
 		return root, wire.Failf(wire.TooOld, "epoch %d was lost when the registry was restored", epoch)
 	}
 	err = r.headers.get(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
@@ -379,7 +379,7 @@ func (r *Roots) Head(epoch uint64, root *wire.LoggedRoot) (*ledger.Head, error) 
 // SignedRoot returns the encoded signed root of an epoch.
 func (r *Roots) SignedRoot(epoch uint64) ([]byte, error) {
 	root, err := r.Get(epoch)
-	if r.Gaps().Has(epoch) {
+	if r.Lost().Has(epoch) {
 		return nil, err
 	} else if err != nil || root.Signatures == nil {
 		return nil, ErrMissing
@@ -406,7 +406,7 @@ func Assemble(key *verify.RegistryKey, h *ledger.Head, signatures []wire.Signatu
 
 // ReadHashes implements tlog.HashReader.
 func (r *Roots) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	return r.Gaps().Fill(tlog.HashReaderFunc(r.readStored)).ReadHashes(indexes)
+	return r.Lost().Fill(tlog.HashReaderFunc(r.readStored)).ReadHashes(indexes)
 }
 
 func (r *Roots) readStored(indexes []int64) ([]tlog.Hash, error) {

@@ -187,9 +187,9 @@ func (r *round) scrub(now time.Duration) []uint64 {
 	return []uint64{block}
 }
 
-// blockAfter passes over the epochs that are lost. Each gap ends with a block.
+// blockAfter passes over the epochs that are lost. Each run of those ends with a block.
 func (r *round) blockAfter(block uint64) uint64 {
-	return r.roots.Gaps().Skip((block+1)*chronicle.BlockEpochs) / chronicle.BlockEpochs
+	return r.roots.Lost().Skip((block+1)*chronicle.BlockEpochs) / chronicle.BlockEpochs
 }
 
 // call asks a peer, unless it has already failed to answer in this round.

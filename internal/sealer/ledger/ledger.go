@@ -54,7 +54,9 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 		}
 	}
 	l.RegistryKey, l.Sealers, l.SealersVersion = g.RegistryKey, g.Sealers, l.MapVersion
-	l.Shards = make([]*Shard, params.Shards())
+	if l.Shards = make([]*Shard, params.Shards()); g.Merges {
+		l.allowMerges(g.NoticedSeals()) // Later, it would take a restored shard for one that has just split.
+	}
 	if len(g.Shards) == 0 || len(g.Shards) > len(l.Shards) || len(g.Terms) != len(g.Shards) {
 		return nil, fmt.Errorf("ledger: %d shards with %d lists of terms, for a key of %d shards", len(g.Shards), len(g.Terms), len(l.Shards))
 	}
@@ -92,9 +94,6 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 		}
 	}
 	root.AddMixed(new(l.deeds(used...)))
-	if g.Merges {
-		l.allowMerges(g.NoticedSeals())
-	}
 	l.Committee = l.FirstCommittee()
 	if l.Root = l.Sum.FromJacobian(&root).Bytes(); g.Restored != nil && l.Root != g.Restored.Base.Root {
 		return nil, errors.New("ledger: the shards do not give the root of the hand-over's base")

@@ -563,20 +563,20 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	d.kill()
 	d.run(d.restoreArgs("dismissed", "k1")...).want(t, 1, "is not one of the 1 recovery keys")
 
-	// One restore is killed when it has signed, and another finds that the bucket refuses its claim.
-	claiming := make(chan struct{})
+	// One restore is killed when it has signed, and another finds that the bucket refuses its hand-over.
+	recording := make(chan struct{})
 	d.bucket.Inject(func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 		if r.Method != http.MethodPut {
 			server.ServeHTTP(w, r)
 			return
 		}
-		close(claiming)
+		close(recording)
 		buckettest.Hang(w, r, server)
 	})
 	interrupted := exec.CommandContext(t.Context(), Binary(t), d.restoreArgs("second", "k2")...)
 	interrupted.Env = append(os.Environ(), d.bucket.Environment()...)
 	Check(t, interrupted.Start())
-	<-claiming
+	<-recording
 	_, _ = interrupted.Process.Kill(), interrupted.Wait() // It had no time to end.
 	if leaked := must(filepath.Glob(filepath.Join(d.dir, "second", "machines", "*", "*", "process.json"))); len(leaked) > 0 {
 		t.Errorf("%q could start before the bucket had the hand-over", leaked)

@@ -82,7 +82,7 @@ func (e *Export) replayStock(ctx context.Context, found *stock, how Archived) er
 	}
 	for i := 0; i < len(chains) && how.Epoch == nil; i++ {
 		c := chains[i]
-		end := rootlog.Gaps(found.key.Gaps()).Clip(c.First(), wire.NoEpoch)
+		end := rootlog.Lost(found.key.Lost()).Clip(c.First(), wire.NoEpoch)
 		c.epochs, c.end, c.homeEnd = c.epochs.Within(wire.Epochs{End: end}), min(c.end, end), min(c.homeEnd, end)
 	}
 	if err := e.replayBest(ctx, chains, how); err != nil {

@@ -20,8 +20,8 @@ type stock struct {
 	key     *verify.RegistryKey
 	shelves []*objects.Shelf // of all logs
 	last    []*objects.Shelf // of the last
-	// claim is the charter that the last log began with, or nil.
-	claim *wire.SignedCharter
+	// first is the charter that the last log began with, or nil.
+	first *wire.SignedCharter
 }
 
 // logsOf returns the numbers of a key's root logs, ascending.
@@ -46,14 +46,14 @@ func takeStock(ctx context.Context, where place, key *verify.RegistryKey) (*stoc
 			s.last = append(s.last, shelves[id])
 		}
 		s.shelves = append(s.shelves, s.last...)
-		if claim, later, err := objects.Handover(ctx, where, s.key, log); err == nil {
-			s.claim, s.key = claim, later
+		if first, later, err := objects.Handover(ctx, where, s.key, log); err == nil {
+			s.first, s.key = first, later
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
-	if s.claim != nil && verify.LogOf(s.claim.Epoch) != s.key.Log() {
-		s.claim = nil
+	if s.first != nil && verify.LogOf(s.first.Epoch) != s.key.Log() {
+		s.first = nil
 	}
 	return s, nil
 }
@@ -67,7 +67,7 @@ type checkedCharter struct {
 
 // newestCharter returns that of the last log, or nil. fault is told of each archive's that cannot be read.
 func (s *stock) newestCharter(ctx context.Context, fault func(error)) (newest *checkedCharter) {
-	all := []*wire.SignedCharter{s.claim}
+	all := []*wire.SignedCharter{s.first}
 	for _, shelf := range s.last {
 		signed, err := shelf.Charter(ctx, s.key)
 		if all = append(all, signed); err != nil {

@@ -118,7 +118,7 @@ func (r *Recovery) Replay(ctx context.Context, how Archived) error {
 	case len(e.Signed.Successions) > len(r.Key.Successions()):
 		return fmt.Errorf("the backup's charter lacks a change of sealers or of recovery keys, so readers who know of that would refuse the hand-over; "+
 			"if they can be given the new config, add --epoch %d", e.Signed.Successions[len(r.Key.Successions())].Epoch-1)
-	case r.signed == r.stock.claim && verify.LogOf(e.Signed.Epoch) == r.Key.Log() && r.signed.Epoch != e.Signed.Epoch:
+	case r.signed == r.stock.first && verify.LogOf(e.Signed.Epoch) == r.Key.Log() && r.signed.Epoch != e.Signed.Epoch:
 		return errors.New("the backup has lost its last charter, without which it cannot tell who has been revoked")
 	}
 	return nil
@@ -149,12 +149,12 @@ func (r *Recovery) WriteRoots(ctx context.Context, to *chronicle.Roots, progress
 		return nil, err
 	}
 	w := &rootsWriter{Recovery: r, to: to}
-	for _, gap := range to.Gaps() {
-		w.done = append(w.done, wire.Epochs(gap))
+	for _, run := range to.Lost() {
+		w.done = append(w.done, wire.Epochs(run))
 	}
 	var names []string
 	for _, e := range entries {
-		if epochs, ok := objects.BlockEpochsOf(e.Name); ok && !to.Gaps().Has(epochs.First) && epochs.First <= r.Base.Signed.Epoch {
+		if epochs, ok := objects.BlockEpochsOf(e.Name); ok && !to.Lost().Has(epochs.First) && epochs.First <= r.Base.Signed.Epoch {
 			names = append(names, e.Name)
 		}
 	}
@@ -211,8 +211,8 @@ func (w *rootsWriter) write(block *objects.Block) error {
 	if err != nil {
 		return err
 	}
-	gaps := w.to.Gaps()
-	end := gaps.Clip(first.Epoch, min(first.Epoch+1+uint64(len(block.Rest)), w.Base.Signed.Epoch+1))
+	lost := w.to.Lost()
+	end := lost.Clip(first.Epoch, min(first.Epoch+1+uint64(len(block.Rest)), w.Base.Signed.Epoch+1))
 	if end <= first.Epoch || first.Checkpoint.Size != first.Epoch+1 {
 		return damaged(errors.New("the roots are not of the log"))
 	}
@@ -240,9 +240,9 @@ func (w *rootsWriter) write(block *objects.Block) error {
 	return err
 }
 
-// Claim stores the first charter of the next root log. Nobody may be given its hand-over unless this returns nil (B10).
-func (r *Recovery) Claim(ctx context.Context, first *wire.SignedCharter) error {
-	if err := objects.ClaimHandover(ctx, r.place, r.Key.ID(), r.Key.Log(), first); err != nil {
+// RecordHandover stores the first charter of the next root log. Nobody may be given its hand-over unless this returns nil (B10).
+func (r *Recovery) RecordHandover(ctx context.Context, first *wire.SignedCharter) error {
+	if err := objects.PutHandover(ctx, r.place, r.Key.ID(), r.Key.Log(), first); err != nil {
 		return fmt.Errorf("record the hand-over in %s: %w", r.dir, err)
 	}
 	return nil
