@@ -46,6 +46,8 @@ type Update struct {
 	// NetOnly says that epochs were passed over, and that some watched keys had no kept history in them. Nothing
 	// shows what values those had meanwhile, nor a record that came and went. Otherwise no change is hidden.
 	NetOnly bool
+	// Lost says that a hand-over has undone the epoch Since. Changes then also take back what was lost.
+	Lost bool
 }
 
 // A Watcher is not safe for concurrent use. After an error it is where it was.
@@ -154,13 +156,15 @@ func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch 
 	return w.step(ctx, last, w.withoutVersions(take))
 }
 
-// withoutVersions keeps the versions from take, unless the watcher checks them.
+// withoutVersions keeps the versions from take, unless the watcher checks them. It never passes one that a hand-over has removed.
 func (w *Watcher) withoutVersions(take func(uint64, []Change) error) func(uint64, []Change) error {
-	if w.checksHistory || len(w.client.kept) == 0 {
+	if len(w.client.kept) == 0 {
 		return take
 	}
 	return func(epoch uint64, part []Change) error {
-		return take(epoch, slices.DeleteFunc(part, func(c Change) bool { return w.isOfVersion(&c, w.state.Signed.Epoch, epoch) }))
+		return take(epoch, slices.DeleteFunc(part, func(c Change) bool {
+			return (c.Deleted || !w.checksHistory) && w.isOfVersion(&c, w.state.Signed.Epoch, epoch)
+		}))
 	}
 }
 
@@ -254,7 +258,7 @@ func (w *Watcher) learnLatest(ctx context.Context) error {
 
 // link shows that a saved state's root is in the client's log, which has a later root by now.
 func (w *Watcher) link(ctx context.Context) error {
-	if !w.linked {
+	if !w.linked && !w.client.Key().IsLost(w.state.Signed.Checkpoint.Size-1) { // No log leads on from a lost one.
 		if err := w.client.checkInLog(ctx, w.state.Signed); err != nil {
 			return fmt.Errorf("the saved root of epoch %d: %w", w.state.Signed.Epoch, err)
 		}
@@ -311,12 +315,11 @@ func (w *Watcher) stateUnder(ctx context.Context, found *survey, take func(uint6
 	state, signed := *w.state, found.signed
 	w.latest, w.rumoured = max(w.latest, signed.Epoch), found.newest
 	routing.Raise(&w.client.log.shown, signed.Epoch)
-	audit := audit{older: w.state, epoch: signed.Epoch}
-	if w.checksHistory {
-		audit.prefixes = w.client.kept
+	audit, err := w.auditTo(signed.Epoch)
+	if err != nil {
+		return nil, err
 	}
 	if signed.Root != state.Signed.Root && !state.RootsOnly {
-		var err error
 		c := comparison{w.client, state.Signed.Header, signed.Header, w.keysOnly}
 		pass := func(part []Change) error {
 			if err := audit.add(part); err != nil {
@@ -341,8 +344,9 @@ func (w *Watcher) stateUnder(ctx context.Context, found *survey, take func(uint6
 }
 
 func (w *Watcher) moveTo(state *WatchState) *Update {
-	update := &Update{Since: w.state.Signed.Epoch, Signed: state.Signed}
-	update.NetOnly = state.Signed.Epoch > update.Since+1 && !w.KeepsHistoryFrom(update.Since)
+	key, since := w.client.Key(), w.state.Signed.Epoch
+	update := &Update{Since: since, Signed: state.Signed, Lost: !key.Precedes(since, state.Signed.Epoch)}
+	update.NetOnly = key.EpochsBetween(since, state.Signed.Epoch) > 0 && !w.KeepsHistoryFrom(since)
 	w.state = state
 	return update
 }

@@ -69,11 +69,11 @@ func (w *Watcher) firstKept(s annexed, from uint64) uint64 {
 
 // passOver is given the failure to prove an epoch. It returns nil if the watcher now aims at a later one, and else the step's error.
 func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure error) error {
-	if !cannotCompare(failure) || ctx.Err() != nil {
+	if !cannotCompare(failure) && !w.client.Key().IsLost(epoch) || ctx.Err() != nil {
 		return failure
 	}
 	next, g := w.state.Signed.Epoch+1, &w.gap
-	s, err := w.client.annexed(ctx, w.latest)
+	s, err := w.client.annexed(ctx, max(w.latest, w.client.Key().Log()*verify.LogEpochs))
 	if err == nil && errors.Is(failure, ErrOutsideWindow) && w.firstKept(s, epoch-1) == epoch {
 		// It is the oldest that is kept, and the node that refused may be an epoch ahead of the statement.
 		s, err = w.client.annexed(ctx, s.Epoch+1)

@@ -131,11 +131,30 @@ type audit struct {
 	prefixes kept.Prefixes
 	older    *WatchState
 	epoch    uint64 // that the step leads to
+	// isLost is set if the older state is lost. Its keys then go back without a version, so only the outcome can be tested.
+	isLost func(epoch uint64) bool
 
 	key []byte // whose changes are being passed, or nil
 	// The key became state in the epoch since. Until it has had a version, that is NoEpoch and state its newest.
 	state keyState
 	since uint64
+}
+
+// auditTo returns the audit of a step, which tests nothing unless CheckHistory has been called.
+func (w *Watcher) auditTo(epoch uint64) (*audit, error) {
+	a, key := &audit{older: w.state, epoch: epoch}, w.client.Key()
+	if !w.checksHistory {
+		return a, nil
+	}
+	for _, p := range w.client.kept {
+		if p.From <= epoch && !key.Precedes(p.From, epoch) {
+			return nil, fmt.Errorf("the history of %q: %w", p.Prefix, errLost(p.From))
+		}
+	}
+	if a.prefixes = w.client.kept; !key.Precedes(w.state.Signed.Epoch, epoch) {
+		a.isLost = func(of uint64) bool { return !key.Precedes(of, epoch) }
+	}
+	return a, nil
 }
 
 func (a *audit) add(changes []Change) error {
@@ -146,6 +165,12 @@ func (a *audit) add(changes []Change) error {
 			continue
 		}
 		key, isVersion := kept.KeyOf(c.Key)
+		if a.isLost != nil {
+			if isVersion && !a.mayChangeInLoss(p, c) {
+				return badHistory(key, "has a version from before the hand-over that was removed, altered or added")
+			}
+			continue
+		}
 		if !bytes.Equal(key, a.key) {
 			if err := a.endKey(); err != nil {
 				return err
@@ -159,6 +184,12 @@ func (a *audit) add(changes []Change) error {
 		}
 	}
 	return nil
+}
+
+// mayChangeInLoss reports whether a version goes because it is lost, or comes because it is new.
+func (a *audit) mayChangeInLoss(p *kept.Prefix, c *Change) bool {
+	_, stamp, ok := kept.Parse(c.Key)
+	return ok && stamp.Era == p.Era && a.isLost(stamp.Epoch) == c.Deleted && (c.Deleted || stamp.Epoch > a.older.Signed.Epoch)
 }
 
 func (a *audit) addVersion(p *kept.Prefix, c *Change) error {
@@ -196,7 +227,7 @@ func (a *audit) endKey() error {
 // end follows the step's last change.
 func (a *audit) end(newer *WatchState) error {
 	begins := func(p kept.Prefix) bool { return a.older.Signed.Epoch < p.From && p.From <= a.epoch }
-	if err := a.endKey(); err != nil || !slices.ContainsFunc(a.prefixes, begins) {
+	if err := a.endKey(); err != nil || a.isLost == nil && !slices.ContainsFunc(a.prefixes, begins) {
 		return err
 	}
 	return checkHeld(a.prefixes, newer)

@@ -37,6 +37,7 @@ func TestAnAuditorSeesWhatTwoReplicasDoToAHistory(t *testing.T) {
 	for name, test := range map[string]struct {
 		changes       recordSet
 		bad, badAlone bool
+		lostAfter     uint64 // up to the older epoch
 	}{
 		"a put":                 {changes: recordSet{"k/a": "3", put("k/a", 20): "3"}},
 		"a delete":              {changes: recordSet{"k/a": gone, deleted("k/a", 11): ""}},
@@ -59,6 +60,14 @@ func TestAnAuditorSeesWhatTwoReplicasDoToAHistory(t *testing.T) {
 		"two in one epoch":      {changes: recordSet{deleted("k/a", 12): "", put("k/a", 12): "2"}, bad: true},
 		"a delete with a value": {changes: recordSet{"k/a": gone, deleted("k/a", 11): "v"}, bad: true, badAlone: true},
 		"rubbish":               {changes: recordSet{"k/a\x00": "1"}, bad: true, badAlone: true},
+
+		"a loss":                    {lostAfter: 8, changes: recordSet{"k/a": "1", put("k/a", 10): gone}},
+		"a loss and the same again": {lostAfter: 8, changes: recordSet{put("k/a", 10): gone, put("k/a", 20): "2"}},
+		"a loss of the version":     {lostAfter: 8, changes: recordSet{put("k/a", 10): gone}, bad: true, badAlone: true},
+		"a loss of too much":        {lostAfter: 8, changes: recordSet{"k/a": "0", put("k/a", 10): gone, put("k/a", 7): gone}, bad: true},
+		"a loss with an edit":       {lostAfter: 8, changes: recordSet{"k/a": "9", put("k/a", 10): gone, put("k/a", 7): "9"}, bad: true},
+		"a loss with backdating":    {lostAfter: 8, changes: recordSet{"k/a": "9", put("k/a", 10): gone, put("k/a", 8): "9"}, bad: true},
+		"a loss with a lost put":    {lostAfter: 8, changes: recordSet{"k/a": "9", put("k/a", 10): "9"}, bad: true},
 	} {
 		newer := maps.Clone(older)
 		maps.Copy(newer, test.changes)
@@ -68,6 +77,9 @@ func TestAnAuditorSeesWhatTwoReplicasDoToAHistory(t *testing.T) {
 			t.Fatal(err)
 		}
 		a := audit{prefixes: w.client.kept, older: w.state, epoch: 20}
+		if test.lostAfter > 0 {
+			a.isLost = func(epoch uint64) bool { return test.lostAfter < epoch && epoch < 20 }
+		}
 		var err error
 		for part := range slices.Chunk(differences(older.asRange().Records, newer.asRange().Records), 1) {
 			err = cmp.Or(err, a.add(part))

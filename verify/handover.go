@@ -128,6 +128,16 @@ func (k *RegistryKey) Lost() (lost []Run) {
 	return lost
 }
 
+// EpochsBetween returns how many epochs lie between two, and are not lost.
+func (k *RegistryKey) EpochsBetween(earlier, later uint64) uint64 {
+	first := min(earlier+1, later)
+	n := later - first
+	for _, run := range k.Lost() {
+		n -= min(max(run.End, first), later) - min(max(run.First, first), later)
+	}
+	return n
+}
+
 func (h *Handover) walkTerms(c *codec.C) {
 	walkEpoch(c, &h.Base)
 	walkTime(c, &h.BaseTime)

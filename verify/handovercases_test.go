@@ -218,4 +218,9 @@ func TestOnlyAnEpochThatHasStayedPrecedesANewLog(t *testing.T) {
 	if got, want := twice.key.Lost(), []verify.Run{{First: 8, End: log3}}; !slices.Equal(got, want) {
 		t.Errorf("got the lost epochs %v, want %v", got, want)
 	}
+	for _, c := range [][3]uint64{{3, 3, 0}, {3, 4, 0}, {3, 7, 3}, {3, log3, 4}, {7, log3, 0}, {9, log3 + 2, 2}, {log1, log3, 0}, {log3, log3 + 2, 1}} {
+		if got := twice.key.EpochsBetween(c[0], c[1]); got != c[2] {
+			t.Errorf("got %d epochs between %d and %d, want %d", got, c[0], c[1], c[2])
+		}
+	}
 }

@@ -72,6 +72,16 @@ export function checkChanges(all: readonly Kept[], changes: readonly Change[], s
   }
 }
 
+/** @internal It is checkChanges from a lost epoch, whose keys go back without a version. Only lost versions may go, and only new ones come. */
+export function checkLoss(all: readonly Kept[], changes: readonly Change[], since: number, isLost: (epoch: number) => boolean): void {
+  for (const { kept, key, versions } of familiesOf(all, changes, since)) {
+    for (const { key: name, deleted } of versions) {
+      const stamp = stampOf(name);
+      insist(stamp?.era === kept.era && isLost(stamp.epoch) === deleted && (deleted || stamp.epoch > since), key, "has a version from before the hand-over that was removed, altered or added");
+    }
+  }
+}
+
 /** @internal Returns the changes that are no versions, and each key's new versions, newest first. */
 export function takeVersions(all: readonly Kept[], changes: readonly Change[], since: number, epoch: number): { changes: Change[]; versions: KeyVersion[] } {
   const versions = familiesOf(all, changes, epoch).flatMap(({ kept, key, versions: changed }) =>

@@ -11,7 +11,7 @@ export const SIGNATURE_BYTES = 64;
 const MAX_SEALERS = 15;
 const MAX_SUCCESSIONS = 1024;
 /** How many epochs each root log has for its own. */
-const LOG_EPOCHS = 2 ** 40;
+export const LOG_EPOCHS = 2 ** 40;
 
 /** Returns the number of the root log whose sealers make an epoch. */
 export const logOf = (epoch: number) => Math.floor(epoch / LOG_EPOCHS);

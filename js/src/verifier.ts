@@ -12,7 +12,7 @@ import { checkDiff, RangeScan } from "./range.js";
 import { decodeReceipt } from "./receipt.js";
 import { readSignedRoot, Witnesses, type WitnessPolicy } from "./rootlog.js";
 import { type Move, Scheme } from "./scheme.js";
-import { type Handover, Lineage, readSealers, readSuccessions } from "./sealers.js";
+import { type Handover, Lineage, LOG_EPOCHS, logStart, readSealers, readSuccessions } from "./sealers.js";
 import { SealedStatement } from "./statement.js";
 import { atOnce, inSlices, type Steps } from "./steps.js";
 
@@ -106,6 +106,13 @@ export class Verifier {
   /** @internal */
   lostBy(epoch: number): Handover | undefined {
     return this.lineage.lostBy(epoch);
+  }
+
+  /** @internal Returns the first epoch after another that is not lost. */
+  firstAfter(epoch: number): number {
+    let next = epoch + 1;
+    while (this.lostBy(next)) next = logStart(next + LOG_EPOCHS);
+    return next;
   }
 
   /** @internal Reports whether the state of one epoch is known to have led to that of another. */

@@ -10,11 +10,11 @@
 // a proven digest has one again, and its opening, the dearest part of its proof, is not checked.
 
 import type { Header, KeyAnswer, RangeRecord } from "./answers.js";
-import { type Change, checkChanges, checkHeld, type KeyVersion, takeVersions } from "./audit.js";
+import { type Change, checkChanges, checkHeld, checkLoss, type KeyVersion, takeVersions } from "./audit.js";
 import { compare, concat, copy, EMPTY, equal, hash, type Span, within } from "./bytes.js";
 import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
-import { must, NoAnswerError, StaleRootError } from "./errors.js";
+import { LostEpochError, must, NoAnswerError, StaleRootError } from "./errors.js";
 import type { TrustedRoot } from "./follower.js";
 import { Gap, type GapSource } from "./gap.js";
 import { meets } from "./history.js";
@@ -61,6 +61,8 @@ export interface Update {
    * those had meanwhile, nor a record that came and went. If it is false, no change is hidden.
    */
   netOnly: boolean;
+  /** A hand-over has undone the epoch `since`. The changes then also take back what was lost. */
+  lost: boolean;
 }
 
 /** @internal What a watcher needs of its client. */
@@ -318,7 +320,8 @@ export class Watcher {
   /** Throws the failure to prove an epoch, unless the watcher may aim at a later one. */
   private async passOver(epoch: number, error: unknown, signal?: AbortSignal): Promise<undefined> {
     const [{ gap, source }, next, codes] = [this, this.at.epoch + 1, codesOf(error)];
-    if (epoch > source.held() || !CANNOT_COMPARE.some((code) => codes.includes(code)) || !(await gap.passes(next, epoch, codes.includes("outside_window"), signal))) throw error;
+    const mayBeGone = CANNOT_COMPARE.some((code) => codes.includes(code)) || source.newestVerifier().isLost(epoch);
+    if (epoch > source.held() || !mayBeGone || !(await gap.passes(next, epoch, codes.includes("outside_window"), signal))) throw error;
     // A watcher that is too slow even for the latest epoch would otherwise never end the call.
     const outrun = epoch > next && epoch === source.held();
     if (gap.aim(next) > source.held()) await this.latest(next, signal);
@@ -337,7 +340,7 @@ export class Watcher {
 
   /** Proves the watched keys at an epoch. It leaves the watcher where it is. */
   private async prove(epoch: number, signal?: AbortSignal): Promise<Step> {
-    const survey = await this.survey({ epoch, signal });
+    const survey = this.source.newestVerifier().isLost(epoch) ? undefined : await this.survey({ epoch, signal });
     // Each newer root waits for witnesses, so a watcher that is behind goes through those that it has.
     if (this.source.held() < epoch) await this.latest(epoch, signal);
     return this.stepTo(survey?.root ?? (await this.source.root({ epoch, signal })), survey, signal);
@@ -379,18 +382,22 @@ export class Watcher {
 
   private async stepTo(root: TrustedRoot, survey: Surveyed | undefined, signal?: AbortSignal): Promise<Step> {
     const [{ header }, { kept }] = [root, this.source.verifier];
+    const verifier = this.source.newestVerifier();
+    const isLost = (epoch: number) => !verifier.precedes(epoch, header.epoch);
     const results = await this.compare(header, survey, signal);
     const changes = results.flatMap((r) => r.changes);
     if (!this.keysOnly) await this.fetchValues(changes, header, signal);
     const [since, gone] = [this.at.epoch, new Set(results.flatMap((r) => r.older))];
     const pages = joinPages([...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo)));
     if (this.checksHistory) {
+      for (const { from } of kept) if (from <= header.epoch && isLost(from)) throw new LostEpochError(from);
       const held = recordsOf([...gone]);
-      checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
-      if (kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
+      if (isLost(since)) checkLoss(kept, changes, since, isLost);
+      else checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
+      if (isLost(since) || kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
     }
-    const netOnly = header.epoch > since + 1 && !keptSince(kept, this.spans, since);
-    return { root, pages, update: { since, header: { ...header, root: header.root.slice() }, netOnly, ...takeVersions(kept, changes, since, header.epoch) } };
+    const netOnly = verifier.firstAfter(since) < header.epoch && !keptSince(kept, this.spans, since);
+    return { root, pages, update: { since, header: { ...header, root: header.root.slice() }, netOnly, lost: isLost(since), ...takeVersions(kept, changes, since, header.epoch) } };
   }
 
   /** Gives their values to the changes that were found by their hashes. */

@@ -78,7 +78,7 @@ func clientError(err error) error {
 	switch {
 	case errors.Is(err, client.ErrBadProof), errors.Is(err, verify.ErrInvalid):
 		return withCode(exitBadProof, err)
-	case refused && httpwire.Code(refusal.Code) != httpwire.NotFound, errors.Is(err, client.ErrReadOnly):
+	case refused && httpwire.Code(refusal.Code) != httpwire.NotFound, errors.Is(err, client.ErrReadOnly), errors.Is(err, client.ErrLost):
 		return withCode(exitRefused, err)
 	}
 	return err

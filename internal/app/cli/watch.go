@@ -250,7 +250,10 @@ func (w *watch) start(ctx context.Context, c *client.Client, saved *client.Watch
 		if len(w.log.Unprinted()) > 0 {
 			signed, err := c.Root(ctx, client.AtEpoch(saved.Signed.Epoch))
 			if err != nil {
-				return err
+				_, _ = c.Root(ctx) // It may show a hand-over. Then no node has that root, and the next step says so.
+				if !c.Key().IsLost(saved.Signed.Epoch) {
+					return err
+				}
 			} else if signed.Root != saved.Signed.Root {
 				return fmt.Errorf("%w: the saved root of epoch %d is not in the log", client.ErrBadProof, signed.Epoch)
 			}
@@ -362,6 +365,8 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 		}
 		if untilSealed {
 			failure = goneIfOutside(failure, w.until)
+		} else if errors.Is(failure, client.ErrLost) && errors.Is(failure, client.ErrOutsideWindow) {
+			failure = fmt.Errorf("%w: %w", errGone, failure)
 		}
 		switch {
 		case errors.Is(failure, client.ErrBadProof), errors.Is(failure, client.ErrWrongRegistry), errors.Is(failure, errGone):
@@ -488,7 +493,8 @@ func (w *watch) showStep(step *watchlog.Step) error {
 	if at := basisOf(step.To.Root, step.To); step.Initial() {
 		return w.print(placeJSON{"initial", step.Changes, w.options.KeysOnly, at, nil}, "%s proven to be all %v", count(step.Changes, "record"), at)
 	}
-	at, skipped := basisOf(step.To.Root, step.To), step.To.Epoch-step.From.Signed.Epoch-1
+	key, since := w.client.Key(), step.From.Signed.Epoch
+	at, skipped, lost := basisOf(step.To.Root, step.To), key.EpochsBetween(since, step.To.Epoch), !key.Precedes(since, step.To.Epoch)
 	what := "the log has grown"
 	if !w.options.RootsOnly {
 		what = count(changes, "change") + " proven to be all"
@@ -497,22 +503,26 @@ func (w *watch) showStep(step *watchlog.Step) error {
 		what = count(versions, "version") + " and " + what
 	}
 	// Only --check-history prints the versions, which show what the epochs between had.
-	netOnly := skipped > 0 && !w.options.RootsOnly && (!w.checkHistory || !w.watcher.KeepsHistoryFrom(step.From.Signed.Epoch))
+	netOnly := skipped > 0 && !w.options.RootsOnly && (!w.checkHistory || !w.watcher.KeepsHistoryFrom(since))
 	switch {
 	case skipped > 0 && !w.catchUp:
-		what = fmt.Sprintf("%s could no longer be proven; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
+		what = fmt.Sprintf("%s could no longer be proven; since epoch %d, %s", count(int(skipped), "epoch"), since, what)
 	case netOnly:
-		what = fmt.Sprintf("passed over %s, whose values are not shown; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
+		what = fmt.Sprintf("passed over %s, whose values are not shown; since epoch %d, %s", count(int(skipped), "epoch"), since, what)
 	case skipped > 0:
-		what = fmt.Sprintf("passed over %s; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
+		what = fmt.Sprintf("passed over %s; since epoch %d, %s", count(int(skipped), "epoch"), since, what)
+	}
+	if lost {
+		what = fmt.Sprintf("epoch %d was LOST when the registry was restored; %s", since, what)
 	}
 	return w.print(struct {
-		Event    string `json:"event"`
-		Since    uint64 `json:"since"`
-		Skipped  uint64 `json:"skipped"`
-		Changes  int    `json:"changes"`
-		Versions int    `json:"versions,omitempty"`
-		NetOnly  bool   `json:"net_only,omitempty"`
+		Event     string `json:"event"`
+		Since     uint64 `json:"since"`
+		Skipped   uint64 `json:"skipped"`
+		Changes   int    `json:"changes"`
+		Versions  int    `json:"versions,omitempty"`
+		NetOnly   bool   `json:"net_only,omitempty"`
+		SinceLost bool   `json:"since_lost,omitempty"`
 		basis
-	}{"epoch", step.From.Signed.Epoch, skipped, changes, versions, netOnly && w.catchUp, at}, "%s %v", what, at)
+	}{"epoch", since, skipped, changes, versions, netOnly && w.catchUp, lost, at}, "%s %v", what, at)
 }

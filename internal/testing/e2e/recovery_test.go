@@ -251,17 +251,28 @@ func (c toldClient) wantLoss(t *testing.T, base uint64) {
 	}
 }
 
-// browserScript reads each key that it is given, with the status page's own copy of the browser client.
+// browserScript reads each key that it is given, or for "watch" follows kept/, with the status page's own copy of the browser client.
 const browserScript = `
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 const { Client } = await import("data:text/javascript;base64," + readFileSync(process.argv[1], "base64"));
 const config = JSON.parse(readFileSync(process.argv[2], "utf8"));
 const lostAfter = [];
-const client = await Client.create({ registryKey: config.registry_key, nodes: config.seeds, onLoss: ({ base }) => lostAfter.push(base) });
+const client = await Client.create({ registryKey: config.registry_key, nodes: config.seeds, history: config.history, onLoss: ({ base }) => lostAfter.push(base) });
+const text = (bytes) => new TextDecoder().decode(bytes);
+let [watcher, steps] = [undefined, []];
+async function watch(epoch) {
+  watcher ??= await client.watch({ prefix: "kept/", checkHistory: true, epoch });
+  while (watcher.header.epoch < epoch) {
+    const { lost, changes } = await watcher.next();
+    steps.push(...(lost ? ["lost"] : []), ...changes.map(({ value }) => text(value)));
+  }
+  return "steps:" + steps;
+}
 for await (const line of createInterface({ input: process.stdin })) {
   const [key, minEpoch] = line.split(" ");
-  const answer = await client.get(key, { minEpoch: Number(minEpoch) }).then(({ value }) => new TextDecoder().decode(value), (error) => "failed: " + error);
+  const asked = key === "watch" ? watch(Number(minEpoch)) : client.get(key, { minEpoch: Number(minEpoch) }).then(({ value }) => text(value));
+  const answer = await asked.catch((error) => "failed: " + error);
   console.log(answer, JSON.stringify(lostAfter));
 }
 `
@@ -464,11 +475,23 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 	c, browser, old := d.open(nil), d.browser(), d.current
 	stayed := c.put(t, "kept/a", "stays")
 	var lost *client.Answer
+	var watchers []*client.Watcher
+	watch := func(state string, more ...string) Output {
+		return d.run(append([]string{"--config", d.kept(registry.ReaderFile), "watch", "--prefix=kept/", "--check-history", "--json", "--state", d.kept(state)}, more...)...)
+	}
 	d.loseLastEpochs(stayed, func() {
 		// An object may have been on its way.
 		c.get(t, "kept/a", c.put(t, "kept/a", "stays")+8)
 		lost = c.get(t, "kept/a", c.put(t, "kept/a", "lost"))
 		browser("kept/a", lost.Epoch, "lost []")
+		browser("watch", lost.Epoch, "steps: []")
+		for _, epoch := range []uint64{stayed, lost.Epoch} {
+			watchers = append(watchers, must(d.open(nil).Watch(t.Context(), client.WatchOptions{}, client.AtEpoch(epoch))))
+			Check(t, watchers[len(watchers)-1].CheckHistory())
+		}
+		for _, state := range []string{"state", "bounded state"} {
+			watch(state, fmt.Sprint("--until=", lost.Epoch)).want(t, 0, "")
+		}
 		RunProgram(t, released, "", "--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--epoch=", lost.Epoch)).want(t, 0, "lost")
 	})
 	Check(t, os.WriteFile(d.kept("receipt"), lost.Receipt().Bytes(), 0o600))
@@ -483,6 +506,20 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 		reader.wantLoss(t, done.Base)
 	}
 	browser("kept/a", done.FirstEpoch+1, fmt.Sprintf("stays [%d]", done.Base))
+	browser("watch", done.FirstEpoch+1, fmt.Sprintf("steps:lost,stays [%d]", done.Base))
+	for _, w := range watchers {
+		var update *client.Update
+		Eventually(t, func() (err error) {
+			update, err = w.Next(t.Context())
+			return err
+		})
+		undone := slices.ContainsFunc(update.Changes, func(c client.Change) bool { return string(c.Value) == "stays" })
+		if isLost := update.Since == lost.Epoch; update.Signed.Epoch != done.FirstEpoch || update.Lost != isLost || undone != isLost || update.NetOnly != (update.Since < done.Base) {
+			t.Errorf("from epoch %d a watcher took the step %+v", update.Since, update)
+		}
+	}
+	watch("state", fmt.Sprint("--until=", done.FirstEpoch+1)).want(t, 0, `"skipped":0,"changes":1,"since_lost":true`)
+	watch("bounded state", fmt.Sprint("--until=", lost.Epoch+1)).want(t, 4, "lost when the registry was restored")
 	if _, err := c.Get(t.Context(), []byte("kept/a"), client.AtEpoch(lost.Epoch)); !errors.Is(err, client.ErrLost) {
 		t.Errorf("a read of a lost epoch gave %v", err)
 	} else if v, err := d.open(nil).GetAsOf(t.Context(), []byte("kept/a"), lost.Epoch); !errors.Is(err, client.ErrLost) {
