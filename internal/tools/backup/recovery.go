@@ -81,10 +81,18 @@ func (r *Recovery) readManifest(ctx context.Context) error {
 	if err == nil {
 		r.Manifest, err = setup.ParseManifest(data)
 	}
-	if err == nil && (r.Manifest.IsAbridged() || r.Manifest.Hash() != r.Charter.OpeningKey) {
+	if err != nil {
+		return err
+	} else if r.Manifest.IsAbridged() || r.Manifest.Hash() != r.Charter.OpeningKey {
 		return damaged(errors.New("the backup's opening key is not the one that its charter names"))
 	}
-	return err
+	for shard := range uint32(r.Manifest.Params.Shards()) {
+		if r.keyFiles[objects.SliceLabel(shard)] == nil {
+			return fmt.Errorf("the backup lacks the opening key's slice %d, as when no archive had finished storing the key; "+
+				"'shardroot restore' loads the records into a new registry", shard)
+		}
+	}
+	return nil
 }
 
 func (r *Recovery) readKeyFile(ctx context.Context, label string) (data []byte, err error) {
