@@ -51,6 +51,22 @@ func TestAFolderAndABucketBehaveAlike(t *testing.T) {
 		if _, err := s.Open(ctx, "x/7"); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%v: got %v for a deleted object", s, err)
 		}
+		var winners atomic.Uint32
+		for i := range 8 {
+			puts.Go(func() error {
+				err := s.(bucket.Creator).Create(ctx, "once", strings.NewReader(fmt.Sprint(1<<i)))
+				if err == nil {
+					winners.Or(1 << i)
+				} else if errors.Is(err, bucket.ErrExists) {
+					return nil
+				}
+				return err
+			})
+		}
+		must(t, puts.Wait())
+		if got, err := bucket.Get(ctx, s, "once", 4); err != nil || string(got) != fmt.Sprint(winners.Load()) {
+			t.Errorf("%v: the creators %08b succeeded, and the object is %q (%v)", s, winners.Load(), got, err)
+		}
 	}
 }
 

@@ -659,3 +659,42 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 		t.Error("the sealers lack some old roots")
 	}
 }
+
+func TestAWitnessOfLostEpochsGoesOnWithTheNewLog(t *testing.T) {
+	t.Parallel()
+	tools, d := installWitness(t), startDrill(t, quickBeats)
+	d.appoint("k1")
+	d.keepOffline()
+	logOf := func(config string) []string {
+		return strings.Fields(d.run("--config", config, "witness", "keys", "--key", d.kept("relay-key.pem")).want(t, 0, "").Stdout)
+	}
+	w := startWitness(t, tools, "one.example", logOf(d.kept(registry.ReaderFile)))
+	_, relay := startRelay(t, d.kept(registry.ReaderFile), w)
+	config := must(client.LoadConfig(d.kept(registry.ClientFile)))
+	config.Witnesses = client.Witnesses{Keys: []string{w.key}, Relays: []string{relay}}
+	Check(t, config.Save(d.kept(registry.ClientFile)))
+
+	c := d.open(nil)
+	stayed := c.put(t, "a", "stays")
+	receipt := c.get(t, "a", stayed).Receipt()
+	d.loseLastEpochs(stayed, func() {
+		c.get(t, "a", stayed+16) // An object may have been on its way.
+		c.get(t, "a", c.put(t, "a", "lost"))
+	})
+	done := d.restore("second", "k1")
+	d.serveAll()
+	if got, err := c.Get(t.Context(), []byte("a"), client.MinEpoch(done.FirstEpoch)); err == nil {
+		t.Errorf("read %q before the witness knew the new log", got.Value)
+	}
+
+	w.addLog(t, logOf(filepath.Join(d.current, registry.ReaderFile)))
+	if got := c.get(t, "a", done.FirstEpoch); string(got.Value) != "stays" {
+		t.Errorf("got %q, want the value from before the base", got.Value)
+	}
+	c.wantLoss(t, done.Base)
+	if _, err := d.open(nil).Root(t.Context(), client.AtEpoch(stayed)); err != nil {
+		t.Errorf("the root of an epoch before the base: %v", err)
+	}
+	Check(t, os.WriteFile(d.kept("receipt"), receipt.Bytes(), 0o600))
+	d.operate("verify", d.kept("receipt"), "--witness", w.key).want(t, 0, "stays")
+}

@@ -62,21 +62,36 @@ func serveAgent(t *testing.T) (socket, fingerprint string) {
 // A litewitness is a running process of the unmodified program.
 type litewitness struct {
 	*exec.Cmd
-	key, url string
+	key, url  string
+	tools, db string
 }
 
-// startWitness starts one that knows the log, as the output of 'witness keys' gives it.
+// installWitness returns the folder with its programs.
+func installWitness(t *testing.T) (tools string) {
+	tools = t.TempDir()
+	install := exec.Command("go", "install", fmt.Sprintf(torchwoodTool, "litewitness"), fmt.Sprintf(torchwoodTool, "witnessctl"))
+	install.Env = append(os.Environ(), "GOBIN="+tools)
+	runTool(t, install)
+	return tools
+}
+
+// addLog has w know a log, as the output of 'witness keys' gives it.
+func (w litewitness) addLog(t *testing.T, log []string) {
+	t.Helper()
+	runTool(t, exec.Command(filepath.Join(w.tools, "witnessctl"), "add-log", w.db, "-origin", log[0]))
+	for _, key := range log[1:] {
+		runTool(t, exec.Command(filepath.Join(w.tools, "witnessctl"), "add-key", w.db, "-origin", log[0], "-key", key))
+	}
+}
+
+// startWitness starts one that knows the log.
 func startWitness(t *testing.T, tools, name string, log []string) litewitness {
 	t.Helper()
-	db := "-db=" + filepath.Join(t.TempDir(), "witness.db")
-	runTool(t, exec.Command(filepath.Join(tools, "witnessctl"), "add-log", db, "-origin", log[0]))
-	for _, key := range log[1:] {
-		runTool(t, exec.Command(filepath.Join(tools, "witnessctl"), "add-key", db, "-origin", log[0], "-key", key))
-	}
 	socket, fingerprint := serveAgent(t)
 	address := fmt.Sprint("127.0.0.1:", devcluster.FreePorts(1))
-	w := litewitness{url: "http://" + address}
-	w.Cmd = exec.CommandContext(t.Context(), filepath.Join(tools, "litewitness"), db, "-name", name, "-ssh-agent", socket, "-key", fingerprint, "-listen", address)
+	w := litewitness{url: "http://" + address, tools: tools, db: "-db=" + filepath.Join(t.TempDir(), "witness.db")}
+	w.addLog(t, log)
+	w.Cmd = exec.CommandContext(t.Context(), filepath.Join(tools, "litewitness"), w.db, "-name", name, "-ssh-agent", socket, "-key", fingerprint, "-listen", address)
 	stderr, err := w.StderrPipe()
 	Check(t, err)
 	Check(t, w.Start())
@@ -138,10 +153,7 @@ func offerFork(t *testing.T, c *Cluster, w litewitness) (status int) {
 
 func TestLitewitnessCosignsAndClientsRequireIt(t *testing.T) {
 	t.Parallel()
-	c, tools := Start(t), t.TempDir()
-	install := exec.Command("go", "install", fmt.Sprintf(torchwoodTool, "litewitness"), fmt.Sprintf(torchwoodTool, "witnessctl"))
-	install.Env = append(os.Environ(), "GOBIN="+tools)
-	runTool(t, install)
+	c, tools := Start(t), installWitness(t)
 	plain := shell{config: c.ConfigPath()}
 	log := strings.Fields(plain.text(t, 0, "witness", "keys").Stdout)
 	one, two := startWitness(t, tools, "one.example", log), startWitness(t, tools, "two.example", log)
