@@ -147,7 +147,10 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 			}
 			return s, nil
 		},
-		Accept: func(_ context.Context, _ *remote.Node, s *Status) error {
+		Accept: func(_ context.Context, n *remote.Node, s *Status) error {
+			if err := c.checkCluster(s.Epoch); err != nil {
+				return fmt.Errorf("%s: %w", n.URL, err)
+			}
 			status = s
 			return nil
 		},
@@ -210,6 +213,9 @@ func (c *Client) Layout(ctx context.Context) (*Layout, error) {
 		return nil, err
 	}
 	t := c.router.Table()
+	if err := c.checkCluster(t.Version); err != nil {
+		return nil, err
+	}
 	layout := &Layout{Shards: make([]Placement, len(t.Routes))}
 	for i, r := range t.Routes {
 		layout.Shards[i].Shard = verify.Shard{Number: r.Shard, Lo: slices.Clone(r.Lo), Hi: slices.Clone(r.Hi)}

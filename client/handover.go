@@ -31,6 +31,14 @@ func errLost(epoch uint64) error {
 	return fmt.Errorf("%w: epoch %d was %w", ErrOutsideWindow, epoch, ErrLost)
 }
 
+// checkCluster refuses a node's word if its epoch, or the version of its map, is that of a root log which has ended.
+func (c *Client) checkCluster(number uint64) error {
+	if log := c.Key().Log(); verify.LogOf(number) < log {
+		return fmt.Errorf("%w: the node is not in root log %d, so it may be of the cluster that was %w", ErrStale, log, ErrLost)
+	}
+	return nil
+}
+
 // follow takes up successions that have been checked, unless they contradict those known.
 func (l *rootLog) follow(chain []verify.Succession) {
 	if key, _ := l.trusted(); len(chain) <= len(key.Successions()) {

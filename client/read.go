@@ -31,9 +31,9 @@ func AtRoot(epoch uint64, root verify.Root) ReadOption {
 }
 
 // MinEpoch requires the latest epoch to be at least this one, such as one that
-// another client was acknowledged with.
+// another client was acknowledged with. If a hand-over has undone that, a read of records fails with ErrLost.
 func MinEpoch(epoch uint64) ReadOption {
-	return func(r *read) { r.raiseFloor(epoch) }
+	return func(r *read) { r.raiseFloor(epoch); r.builtOn = max(r.builtOn, epoch) }
 }
 
 // FromNode asks one node's own replica, once, and nobody else. GetMany repeats only
@@ -77,6 +77,7 @@ type read struct {
 	epoch     httpwire.Optional
 	root      *verify.Root
 	minEpoch  uint64
+	builtOn   uint64 // the epoch whose writes the caller counts on
 	nodeURL   *string
 	only      *remote.Node
 	unchecked bool
@@ -105,8 +106,13 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 	if r.conflicting || r.epoch.Set && r.epoch.N < r.minEpoch {
 		return nil, errors.New("no epoch meets all of the read's options")
 	}
+	if r.ofWatch {
+		r.builtOn = 0
+	}
 	if r.epoch.Set && r.root == nil && c.Key().IsLost(r.epoch.N) {
 		return nil, errLost(r.epoch.N)
+	} else if r.builtOn > 0 && c.Key().IsLost(r.builtOn) {
+		return nil, errLost(r.builtOn)
 	}
 	if r.nodeURL == nil {
 		return r, nil
@@ -166,6 +172,9 @@ func (r *read) basis(ctx context.Context, n *remote.Node, head *httpwire.Head) (
 	s, err := r.client.rootOf(ctx, n, head)
 	if err != nil {
 		return at, err
+	}
+	if verify.LogOf(r.builtOn) < verify.LogOf(s.Epoch) && r.client.Key().IsLost(r.builtOn) {
+		return at, fmt.Errorf("%w: %w", ErrStale, errLost(r.builtOn))
 	}
 	if limit := r.client.options.MaxRootAge; !r.epoch.Set && !r.anyAge && limit >= 0 {
 		if err := r.client.log.checkAge(s.Time, limit); err != nil {

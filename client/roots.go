@@ -236,7 +236,7 @@ func followUp[T any, P remote.Walker[T]](ctx context.Context, n *remote.Node, pa
 // which the caller must not change. So while the client's reads are being answered at the
 // epoch before, the call waits in their place, for up to half a second.
 func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.SignedRoot, error) {
-	r, err := c.newRead(options)
+	r, err := c.newRead(append(slices.Clip(options), func(r *read) { r.builtOn = 0 }))
 	if err != nil {
 		return nil, err
 	}

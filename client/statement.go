@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
@@ -11,7 +12,7 @@ import (
 )
 
 // Statement returns what most sealers have signed with a node's newest root, which is of minEpoch or later.
-// It waits a few seconds for that epoch. The statement may be old, which only its Time shows.
+// It waits a few seconds for that epoch. The statement may be old, which only its Time shows. It must not be changed.
 func (c *Client) Statement(ctx context.Context, minEpoch uint64) (*verify.SignedStatement, error) {
 	s, err := c.askStatement(ctx, minEpoch, func(ctx context.Context, n *remote.Node, q httpwire.Query) (*httpwire.Annexed, error) {
 		q.Binary = true
@@ -45,11 +46,12 @@ func (c *Client) askStatement(
 		},
 		Accept: func(_ context.Context, n *remote.Node, reply *httpwire.Annexed) (err error) {
 			var s annexed
-			key, _ := c.log.trusted()
-			if s.SignedStatement, err = key.CheckStatement(reply.Statement); err == nil && withAnnex {
+			if s.SignedStatement, err = c.log.checkStatement(reply.Statement); err == nil && withAnnex {
 				s.lists, err = s.CheckAnnex(reply.Annex)
 			}
-			if err != nil {
+			if errors.Is(err, ErrStale) {
+				return err
+			} else if err != nil {
 				return remote.BadProof(n, err)
 			} else if s.Epoch < minEpoch {
 				return fmt.Errorf("%w: %s has the statement of epoch %d, and epoch %d is wanted", ErrStale, n.URL, s.Epoch, minEpoch)

@@ -73,7 +73,7 @@ func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure erro
 		return failure
 	}
 	next, g := w.state.Signed.Epoch+1, &w.gap
-	s, err := w.client.annexed(ctx, max(w.latest, w.client.Key().Log()*verify.LogEpochs))
+	s, err := w.client.annexed(ctx, w.latest)
 	if err == nil && errors.Is(failure, ErrOutsideWindow) && w.firstKept(s, epoch-1) == epoch {
 		// It is the oldest that is kept, and the node that refused may be an epoch ahead of the statement.
 		s, err = w.client.annexed(ctx, s.Epoch+1)

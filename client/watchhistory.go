@@ -45,7 +45,7 @@ func (w *Watcher) KeepsHistoryFrom(epoch uint64) bool {
 	for _, span := range spansOf(w.state.pages) {
 		for at := span.Start; page.Below(at, span.End); {
 			p := keptAt(w.client.kept, at, epoch)
-			if p == nil {
+			if p == nil || w.client.Key().IsLost(p.From) {
 				return false
 			}
 			at = page.PrefixEnd([]byte(p.Prefix)) // Text has no byte 0xff, so that is a bound.
@@ -147,7 +147,8 @@ func (w *Watcher) auditTo(epoch uint64) (*audit, error) {
 		return a, nil
 	}
 	for _, p := range w.client.kept {
-		if p.From <= epoch && !key.Precedes(p.From, epoch) {
+		isWatched := func(page watchedPage) bool { return p.Meets(page.lo, page.hi) }
+		if p.From <= epoch && !key.Precedes(p.From, epoch) && slices.ContainsFunc(w.state.pages, isWatched) {
 			return nil, fmt.Errorf("the history of %q: %w", p.Prefix, errLost(p.From))
 		}
 	}

@@ -19,9 +19,10 @@ import (
 
 // This file backs up what a registry has beside its records: the sealers' charter, and the opening key.
 
-// keepCharter stores each new charter.
+// keepCharter stores each new charter, and has one that stays signed again for later epochs (B8).
 func (a *Archive) keepCharter(ctx context.Context) {
 	var stored wire.Hash
+	var storedEpoch uint64
 	var readAt time.Time
 	a.backups.troubles.Store("the charter", errUnfinished)
 	a.persist(ctx, "the charter", func() error {
@@ -33,7 +34,7 @@ func (a *Archive) keepCharter(ctx context.Context) {
 		if time.Since(readAt) > scrubRest {
 			stored = wire.Hash{}
 			if last, err := a.shelf.Charter(ctx, a.key.Load()); err == nil {
-				stored = sha256.Sum256(last.Text)
+				stored, storedEpoch = sha256.Sum256(last.Text), last.Epoch
 			} else if errors.Is(err, objects.ErrDamaged) {
 				a.lostObject(err)
 			} else if !errors.Is(err, fs.ErrNotExist) {
@@ -41,14 +42,18 @@ func (a *Archive) keepCharter(ctx context.Context) {
 			}
 			readAt = time.Now()
 		}
-		signed, err := a.askCharter(stored)
+		have := stored
+		if a.directory.Load().Epoch > storedEpoch+objects.CharterEpochs {
+			have = wire.Hash{}
+		}
+		signed, err := a.askCharter(have)
 		if err != nil && stored != (wire.Hash{}) {
 			return nil // While most sealers are down, it cannot change either.
 		} else if err != nil || signed == nil {
 			return err
 		}
 		if err = a.shelf.PutCharter(ctx, signed); err == nil {
-			stored = sha256.Sum256(signed.Text)
+			stored, storedEpoch = sha256.Sum256(signed.Text), signed.Epoch
 		}
 		return err
 	}, func() { wait.For(ctx, a.cfg.Settings.EpochInterval) })

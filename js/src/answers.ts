@@ -66,3 +66,16 @@ export type RangeAnswer = { question: RangeQuestion; records: RangeRecord[] } & 
   | { complete: true; next?: undefined }
   | { complete: false; next: Uint8Array }
 );
+
+/** What makes a succession the start of a new root log, after the loss of a whole cluster. */
+export interface Handover {
+  /** The last epoch that stays, and the date of its root. All that was sealed after it is lost. */
+  base: number;
+  baseTimeMs: number;
+}
+
+/** The registry was restored from a backup that lacked an epoch which the client had seen. Every write that was acknowledged after `base` is undone. */
+export interface Loss extends Handover {
+  /** The last epoch that the client knew of. */
+  seen: number;
+}

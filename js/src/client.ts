@@ -1,10 +1,10 @@
 import { base64 } from "@scure/base";
-import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
+import type { Header, KeyAnswer, Loss, RangeAnswer, RangeQuestion } from "./answers.js";
 import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { parseConfig, type ReaderConfig } from "./config.js";
 import { decodeG1 } from "./curve.js";
 import { LostEpochError, must, RefusedError } from "./errors.js";
-import { Follower, type Loss, type TrustedRoot } from "./follower.js";
+import { Follower, type TrustedRoot } from "./follower.js";
 import {
   checkEpoch, faultOfKept, hiddenBy, type Kept, keptAt, type KeptPrefix, type Version, versionAsOf, versionOf, versionsSince,
 } from "./history.js";
@@ -233,11 +233,11 @@ export class Client {
     const bytes = keyOf(key);
     const when = this.when(options);
     const single = await this.singles.read(nameOf(when), bytes, options.signal, (signal) => this.fetchRoot(when, signal));
-    if (single) return { ...single.answer, ...proven(single.root, { question: bytes, proofs: [single.proof] }) };
-    return this.nodes.ask(options.signal, async (node) => {
+    if (single) return this.builtOn(options, { ...single.answer, ...proven(single.root, { question: bytes, proofs: [single.proof] }) });
+    return this.builtOn(options, await this.nodes.ask(options.signal, async (node) => {
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
       return { ...(await inSlices(this.verifier.keySteps(root.header.root, bytes, proof), node.signal)), ...proven(root, { question: bytes, proofs: [proof] }) };
-    });
+    }));
   }
 
   /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */
@@ -247,7 +247,7 @@ export class Client {
     const bytes = Array.from(keys, keyOf);
     const root = await this.trustedRoot(options);
     const { answers, parts } = await new ManyRead(this.nodes, this.verifier.scheme, root.header, bytes, options.signal).run();
-    return { answers, ...proven(root, { keys: bytes, parts }) };
+    return this.builtOn(options, { answers, ...proven(root, { keys: bytes, parts }) });
   }
 
   /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next`, or `end: next` if descending, at `header.epoch`. */
@@ -256,7 +256,7 @@ export class Client {
     const question = questionOf(options);
     const hidden = hiddenBy(this.verifier.kept, question, options.epoch);
     if (hidden.length > 0) question.hideVersions = hidden.map(({ prefix }) => prefix.slice());
-    return this.prove(question, notBefore(Math.max(0, ...hidden.map(({ from }) => from)), options));
+    return this.builtOn(options, await this.prove(question, notBefore(Math.max(0, ...hidden.map(({ from }) => from)), options)));
   }
 
   /** Proves the versions of a key under a kept prefix, newest first. One root proves them, however old they are. */
@@ -266,7 +266,7 @@ export class Client {
     const kept = this.keptPrefixOf(bytes);
     const question = questionOf(versionsSince(kept, bytes, checkEpoch(since), limit ?? DEFAULT_RANGE_RECORDS));
     const { records, complete, header, proofBytes, ...answer } = await this.prove(question, notBefore(Math.max(kept.from, since), when));
-    this.checkStayed(header, kept.from);
+    this.checkStayed(header, kept.from, since, when.minEpoch ?? 0);
     return { versions: records.map((record) => versionOf(kept, record)), complete, header, proofBytes, receipt: () => answer.receipt() };
   }
 
@@ -285,6 +285,12 @@ export class Client {
     const { records: [record], header } = await this.prove(versionAsOf(kept, bytes, epoch), { minEpoch: epoch, signal });
     this.checkStayed(header, kept.from, epoch);
     return record ? versionOf(kept, record) : { epoch: 0, deleted: true };
+  }
+
+  /** Returns an answer, unless a hand-over has undone the epoch whose writes the caller counts on. */
+  private builtOn<T extends { header: Header }>({ minEpoch = 0 }: ReadOptions, answer: T): T {
+    this.checkStayed(answer.header, minEpoch);
+    return answer;
   }
 
   /** Throws unless some epochs have led to a root's. Its versions say nothing of one that a hand-over has undone. */

@@ -1,13 +1,13 @@
 // Follows the root log, so that every root the client uses is in one history.
 
-import type { Checkpoint, Header } from "./answers.js";
+import type { Checkpoint, Header, Loss } from "./answers.js";
 import { equal } from "./bytes.js";
 import { ForkError, must, RefusedError, StaleRootError } from "./errors.js";
 import type { Connection, Query, Reply, ReplyHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import type { Growth, Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
-import { type Handover, logOf } from "./sealers.js";
+import { logOf } from "./sealers.js";
 import type { SealedStatement } from "./statement.js";
 import type { Verifier } from "./verifier.js";
 
@@ -19,12 +19,6 @@ export interface TrustedRoot {
   checkpoint: Checkpoint;
   /** It verifies under the founding key. */
   signedRoot: Uint8Array;
-}
-
-/** The registry was restored from a backup that lacked an epoch which the client had seen. Every write that was acknowledged after `base` is undone. */
-export interface Loss extends Handover {
-  /** The last epoch that the client knew of. */
-  seen: number;
 }
 
 const lastOf = (root: TrustedRoot) => root.checkpoint.size - 1;

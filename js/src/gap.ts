@@ -73,7 +73,9 @@ export class Gap {
   private fetch(minEpoch: number, signal?: AbortSignal) {
     return this.source.nodes.ask(signal, async (node) => {
       const reply = await node.get("annex", { min_epoch: minEpoch });
-      const statement = this.source.newestVerifier().checkStatement(reply.base64("statement"));
+      const verifier = this.source.newestVerifier();
+      const statement = verifier.checkStatement(reply.base64("statement"));
+      if (statement.epoch < verifier.lastSuccession) throw new StaleRootError(`the statement of epoch ${statement.epoch} is by sealers that have retired`);
       const annex = statement.checkAnnex(reply.base64("annex"));
       if (statement.epoch < minEpoch) throw new StaleRootError(`the statement of epoch ${statement.epoch} is older than ${minEpoch}`);
       const firstKept = (from: number): number => {

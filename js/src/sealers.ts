@@ -2,6 +2,7 @@
 
 import { Point } from "@noble/ed25519";
 import { sha512 } from "@noble/hashes/sha2.js";
+import type { Handover } from "./answers.js";
 import { concat, equal, hash, toBigInt, toBytes, toHex } from "./bytes.js";
 import { list, type Reader } from "./encoding.js";
 import { must } from "./errors.js";
@@ -26,13 +27,6 @@ const ORDER = Point.CURVE().n;
 export interface Signature {
   index: bigint;
   bytes: Uint8Array;
-}
-
-/** What makes a succession the start of a new root log, after the loss of a whole cluster. */
-export interface Handover {
-  /** The last epoch that stays, and the date of its root. All that was sealed after it is lost. */
-  base: number;
-  baseTimeMs: number;
 }
 
 interface AppointedHandover extends Handover {

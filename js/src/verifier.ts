@@ -1,5 +1,5 @@
 import { base64 } from "@scure/base";
-import type { AskedRange, Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer, RangeQuestion } from "./answers.js";
+import type { AskedRange, Checkpoint, Handover, Header, HeldRecord, KeyAnswer, Part, RangeAnswer, RangeQuestion } from "./answers.js";
 import { below, type BytesOrText, equal, hash, HASH_BYTES, isBytes, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1, loadCurve } from "./curve.js";
 import { Reader } from "./encoding.js";
@@ -12,7 +12,7 @@ import { checkDiff, RangeScan } from "./range.js";
 import { decodeReceipt } from "./receipt.js";
 import { readSignedRoot, Witnesses, type WitnessPolicy } from "./rootlog.js";
 import { type Move, Scheme } from "./scheme.js";
-import { type Handover, Lineage, LOG_EPOCHS, logStart, readSealers, readSuccessions } from "./sealers.js";
+import { Lineage, LOG_EPOCHS, logStart, readSealers, readSuccessions } from "./sealers.js";
 import { SealedStatement } from "./statement.js";
 import { atOnce, inSlices, type Steps } from "./steps.js";
 

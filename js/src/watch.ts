@@ -390,13 +390,14 @@ export class Watcher {
     const [since, gone] = [this.at.epoch, new Set(results.flatMap((r) => r.older))];
     const pages = joinPages([...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo)));
     if (this.checksHistory) {
-      for (const { from } of kept) if (from <= header.epoch && isLost(from)) throw new LostEpochError(from);
+      const undone = kept.find(({ prefix, from }) => from <= header.epoch && isLost(from) && this.spans.some(({ lo, hi }) => meets(prefix, lo, hi)));
+      if (undone) throw new LostEpochError(undone.from);
       const held = recordsOf([...gone]);
       if (isLost(since)) checkLoss(kept, changes, since, isLost);
       else checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
       if (isLost(since) || kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
     }
-    const netOnly = verifier.firstAfter(since) < header.epoch && !keptSince(kept, this.spans, since);
+    const netOnly = verifier.firstAfter(since) < header.epoch && !keptSince(kept.filter(({ from }) => !verifier.isLost(from)), this.spans, since);
     return { root, pages, update: { since, header: { ...header, root: header.root.slice() }, netOnly, lost: isLost(since), ...takeVersions(kept, changes, since, header.epoch) } };
   }
 

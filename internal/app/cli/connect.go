@@ -68,8 +68,18 @@ func (a *app) connect(options client.Options) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.lookOutForRoot(config)
+	if a.lookOutForRoot(config); options.OnLoss == nil {
+		options.OnLoss = a.abortAtLoss
+	}
 	return client.New(config, options)
+}
+
+// abortAtLoss ends the command, since some of what it has read or written no longer holds.
+func (a *app) abortAtLoss(loss client.Loss) {
+	if a.abort != nil {
+		a.abort(withCode(exitFailed, fmt.Errorf("the registry was restored meanwhile, and all that was sealed after epoch %d (%s) is LOST, whatever this command has reported: do that again",
+			loss.Base, loss.BaseTime.UTC().Format(time.RFC3339))))
+	}
 }
 
 // clientError gives an error of the client its exit code.

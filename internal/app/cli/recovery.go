@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -166,7 +167,9 @@ func (a *app) initFrom(cmd *cobra.Command, f *initFlags) (err error) {
 		return bar.set
 	}
 	done, err := registry.Restore(cmd.Context(), f.dir, f.Spec, from)
-	if bar.clear(); err != nil {
+	if bar.clear(); errors.Is(err, backup.ErrGrowing) {
+		return withCode(exitRefused, err)
+	} else if err != nil {
 		return clientError(err)
 	}
 	if from.Config.Front == "" && !slices.ContainsFunc(from.Config.Seeds, func(seed string) bool { return slices.Contains(done.Seeds, seed) }) {
@@ -175,16 +178,16 @@ func (a *app) initFrom(cmd *cobra.Command, f *initFlags) (err error) {
 	chain, config := done.Key.Successions(), filepath.Join(f.dir, registry.ClientFile)
 	start, folders := chain[len(chain)-1], f.folders()
 	return a.print(map[string]any{
-		"config": config, "machines": folders, "shards": done.Shards, "records": done.Records, "revocations": done.Revocations,
+		"config": config, "machines": folders, "shards": done.Shards, "records": done.Records, "revocations": done.Revocations, "revocations_epoch": done.RevokedBy,
 		"log": done.Key.Log(), "origin": done.Key.Origin(), "first_epoch": start.Epoch, "base_epoch": start.Handover.Base, "base_time": start.Handover.BaseTime.UTC(),
-	}, "Restored %s in %s, and %s, as of epoch %d (%s).\nAll that was sealed after that epoch is declared lost. The registry goes on with epoch %d, in root log %d.\n\n"+
+	}, "Restored %s in %s as of epoch %d (%s), and %s as of epoch %d.\nAll that was sealed after epoch %[3]d is declared lost. The registry goes on with epoch %[7]d, in root log %d.\n\n"+
 		"1. Copy each folder in %s to its machine.\n"+
 		"2. On each machine, within a day: shardroot serve FOLDER\n"+
 		"3. Here: shardroot --config %s status\n"+
 		"4. Add an archive with the same bucket. Until then nothing new is backed up.\n\n"+
 		"Readers and publishers keep their configs. Witnesses must be given the new log; see docs/recovery.md.",
-		count(done.Records, "record"), count(done.Shards, "shard"), count(done.Revocations, "revocation"), start.Handover.Base, start.Handover.BaseTime.UTC().Format(time.RFC3339),
-		start.Epoch, done.Key.Log(), filepath.Dir(folders[0]), config)
+		count(done.Records, "record"), count(done.Shards, "shard"), start.Handover.Base, start.Handover.BaseTime.UTC().Format(time.RFC3339),
+		count(done.Revocations, "revocation"), done.RevokedBy, start.Epoch, done.Key.Log(), filepath.Dir(folders[0]), config)
 }
 
 // sealingLook is how long the seeds get to show a root, and then each later one.

@@ -35,6 +35,8 @@ type app struct {
 	witnesses client.Witnesses // in place of the config's
 	needGiven bool             // witnesses.Need is too, even if it is 0
 
+	// abort ends the command with an error, whatever it returns itself. It is nil in an app that Main has not made.
+	abort   func(error)
 	lookout *lookout // nil in an app that Main has not made
 }
 
@@ -69,8 +71,14 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
+	ctx, a.abort = context.WithCancelCause(ctx)
+	defer a.abort(nil)
+
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
+	if cause, aborted := errors.AsType[*exitError](context.Cause(ctx)); aborted {
+		err = cause
+	}
 	if a.awaitLookout(); err == nil {
 		return exitDone
 	}

@@ -163,6 +163,7 @@ func (w *watch) checkSaved() error {
 
 func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 	options := client.Options{OnBadAnswer: func(_ string, err error) { w.warn("caught a lie: %v", err) }}
+	options.OnLoss = func(client.Loss) {} // The next step says so.
 	if saved != nil {
 		options.KnownRoot = saved.Signed.Bytes()
 	}

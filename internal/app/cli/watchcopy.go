@@ -25,7 +25,9 @@ func (a *app) connectCopy(path string) (*client.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--into: %w", err)
 	}
-	return client.New(config, a.bulkOptions())
+	options := a.bulkOptions()
+	options.OnLoss = a.abortAtLoss
+	return client.New(config, options)
 }
 
 // A recordQueue is an importer.Source.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/shardroot/shardroot/internal/sys/userfile"
@@ -53,10 +54,17 @@ func ReadPublicRecoveryKey(path string) (ed25519.PublicKey, error) {
 	return nil, fmt.Errorf("%s is not the public half of a recovery key, whose name ends with %s", path, PublicSuffix)
 }
 
-// ReadRecoveryKey reads the private one.
+// ReadRecoveryKey reads the private one. It takes no pipe, which would neither show nor keep what the key has signed.
 func ReadRecoveryKey(path string) (*RecoveryKey, error) {
-	private, err := ReadSigningKey(path)
-	return &RecoveryKey{path, private}, err
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if info, failure := os.Stat(target); err != nil || failure != nil || !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not an ordinary file, and a recovery key must note in its file what it signs", path)
+	}
+	private, err := ReadSigningKey(target)
+	return &RecoveryKey{target, private}, err
 }
 
 // lastSigned returns the highest root log to which k has handed a registry over, or zero, and the text of its file.

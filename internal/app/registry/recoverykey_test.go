@@ -3,6 +3,7 @@ package registry
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -15,6 +16,8 @@ func TestARecoveryKeySignsForEachRootLogOnce(t *testing.T) {
 		t.Error("a key was replaced")
 	} else if _, err := ReadPublicRecoveryKey(path); err == nil {
 		t.Error("the private file passed for the public one")
+	} else if _, err := ReadRecoveryKey(os.DevNull); err == nil || !strings.Contains(err.Error(), "not an ordinary file") {
+		t.Errorf("a device gave %v", err)
 	}
 	for _, c := range []struct {
 		registry [32]byte

@@ -57,7 +57,9 @@ type Restoration struct {
 type Restored struct {
 	Key                          *verify.RegistryKey // it ends with the hand-over
 	Shards, Records, Revocations int
-	Seeds                        []string
+	// RevokedBy is the epoch up to which it has every revocation.
+	RevokedBy uint64
+	Seeds     []string
 }
 
 // A restoring is a founding that goes on from a backup.
@@ -85,7 +87,7 @@ func Restore(ctx context.Context, dir string, spec Spec, from Restoration) (_ *R
 	if err != nil {
 		return nil, errors.Join(err, emptyRestoring(dir), os.Remove(filepath.Join(dir, restoringFile)))
 	}
-	done := &Restored{r.key, len(r.genesis.Shards), r.backup.Records(), len(r.genesis.Restored.Revoked), r.seeds()}
+	done := &Restored{r.key, len(r.genesis.Shards), r.backup.Records(), len(r.genesis.Restored.Revoked), r.backup.CharterEpoch(), r.seeds()}
 	return done, os.Remove(filepath.Join(dir, restoringFile))
 }
 
@@ -157,7 +159,7 @@ func (r *restoring) write(ctx context.Context) error {
 	} else if err := r.backup.Replay(ctx, backup.Archived{Epoch: r.Epoch, Scratch: scratch, Replayed: r.Stage("Replaying epochs"), Warn: r.Warn}); err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{r.planShards, r.copyKey, r.writeBases, r.MayHandOver, r.handOver} {
+	for _, step := range []func(context.Context) error{r.planShards, r.copyKey, r.writeBases, r.awaitStill, r.MayHandOver, r.handOver} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -187,19 +189,27 @@ func (r *restoring) planShards(context.Context) (err error) {
 	return nil
 }
 
-// keptPrefixes returns those that were kept in the base. The config may know of one that the charter came too early for.
+// keptPrefixes returns those that were kept in the base, and the later ones closed, since a history begins only on an empty prefix.
+// The config may know of one that the charter came too early for.
 func (r *restoring) keptPrefixes() (all wire.Histories) {
 	listed := slices.Clone(r.backup.Charter.Histories)
 	for _, p := range r.Config.History {
-		if i := listed.Index(p.Prefix); i < 0 || !listed[i].IsKept() {
-			listed = append(listed, wire.History{Prefix: p, Closed: p.From, Still: p.From})
+		known := wire.History{Prefix: p, Closed: p.From, Still: p.From}
+		if i := listed.Index(p.Prefix); i >= 0 && !listed[i].IsKept() {
+			listed[i] = known
+		} else if i < 0 && !r.backup.Key.IsLost(p.From) {
+			listed = append(listed, known)
 		}
 	}
 	for _, h := range listed {
-		if r.backup.Key.Precedes(h.From, r.backup.Base.Signed.Epoch) {
+		if base := r.backup.Base; r.backup.Key.Precedes(h.From, base.Signed.Epoch) {
 			all = append(all, h)
-		} else if h.IsKept() {
-			r.Warn(fmt.Errorf("the history of %.80q began in an epoch that is lost: run keep-history again, and give readers the config that it writes", h.Prefix.Prefix))
+		} else if !slices.ContainsFunc(base.Shards, func(s verify.Shard) bool { return h.Separates(s.Lo, base.Signed.Epoch) }) {
+			h.From, h.Closed, h.Still = wire.NoEpoch, base.Signed.Epoch, base.Signed.Epoch
+			all = append(all, h)
+			r.Warn(fmt.Errorf("the history of %.80q had not begun in the base, so it is closed to writes: run keep-history again, and give readers the config that it writes", h.Prefix.Prefix))
+		} else {
+			r.Warn(fmt.Errorf("the history of %.80q had not begun in the base, and is not kept: give readers the new config", h.Prefix.Prefix))
 		}
 	}
 	slices.SortFunc(all, func(a, b wire.History) int { return strings.Compare(a.Prefix.Prefix, b.Prefix.Prefix) })
@@ -234,6 +244,11 @@ func (r *restoring) writeBases(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (r *restoring) awaitStill(ctx context.Context) error {
+	r.Stage("Making sure that the backup has stopped growing")
+	return r.backup.AwaitStill(ctx)
 }
 
 // handOver completes the registry key. Its hand-over reaches no folder before the backup has it (B10).
@@ -310,7 +325,9 @@ func (r *restoring) writeRoots(ctx context.Context) error {
 func (r *restoring) readerConfig() client.Config {
 	config := client.Config{Front: r.Config.Front, AllowAddresses: r.Config.AllowAddresses, Witnesses: r.Config.Witnesses}
 	for _, h := range r.genesis.Restored.Histories {
-		config.History = append(config.History, h.Prefix)
+		if h.IsKept() {
+			config.History = append(config.History, h.Prefix)
+		}
 	}
 	return config
 }

@@ -69,3 +69,6 @@ func (s *Shelf) PutCharter(ctx context.Context, signed *wire.SignedCharter) erro
 	}
 	return err
 }
+
+// CharterEpochs is how often an archive stores the same charter again, signed for a later epoch.
+const CharterEpochs = 30

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -19,8 +20,10 @@ import (
 // ErrHandedOver means that another hand-over has ended the same root log.
 var ErrHandedOver = errors.New("another restore has handed the registry over meanwhile")
 
+const handoversFolder = "/handovers"
+
 func handoverPath(id [32]byte, endedLog uint64) string {
-	return registryPrefix(id) + "/handovers/" + strconv.FormatUint(endedLog, 10)
+	return registryPrefix(id) + handoversFolder + "/" + strconv.FormatUint(endedLog, 10)
 }
 
 // Handover returns the charter that has followed a root log, and key with its successions. The error wraps fs.ErrNotExist if there is none.
@@ -60,4 +63,20 @@ func PutHandover(ctx context.Context, store bucket.Creator, id [32]byte, endedLo
 		return nil
 	}
 	return failure
+}
+
+// Logs returns the numbers of the root logs that have a folder in a store, and of those that a hand-over there has ended. Both ascend.
+func Logs(ctx context.Context, store bucket.Store, id [32]byte) (begun, ended []uint64, err error) {
+	numbersIn := func(folder string) (numbers []uint64) {
+		entries, failure := store.List(ctx, folder)
+		for _, e := range entries {
+			if n, err := strconv.ParseUint(e.Name, 10, 64); err == nil && strconv.FormatUint(n, 10) == e.Name {
+				numbers = append(numbers, n)
+			}
+		}
+		err = errors.Join(err, failure)
+		return slices.Sorted(slices.Values(numbers))
+	}
+	begun, ended = numbersIn(registryPrefix(id)), numbersIn(registryPrefix(id)+handoversFolder)
+	return begun, ended, err
 }

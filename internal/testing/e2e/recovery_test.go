@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/bucket/buckettest"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
 	"github.com/shardroot/shardroot/verify"
@@ -476,12 +478,23 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 	stayed := c.put(t, "kept/a", "stays")
 	var lost *client.Answer
 	var watchers []*client.Watcher
+	importing := exec.CommandContext(t.Context(), Binary(t), "--config", d.kept(registry.ClientFile), "import", "-")
+	imported, said := must(importing.StdinPipe()), new(strings.Builder)
+	importing.Stderr = said
+	Check(t, importing.Start())
 	watch := func(state string, more ...string) Output {
 		return d.run(append([]string{"--config", d.kept(registry.ReaderFile), "watch", "--prefix=kept/", "--check-history", "--json", "--state", d.kept(state)}, more...)...)
 	}
 	d.loseLastEpochs(stayed, func() {
 		// An object may have been on its way.
 		c.get(t, "kept/a", c.put(t, "kept/a", "stays")+8)
+		fmt.Fprintln(imported, `{"key":"imported","value":"lost"}`)
+		Eventually(t, func() error {
+			if !c.get(t, "imported", 0).Present {
+				return errors.New("the import has not written")
+			}
+			return nil
+		})
 		lost = c.get(t, "kept/a", c.put(t, "kept/a", "lost"))
 		browser("kept/a", lost.Epoch, "lost []")
 		browser("watch", lost.Epoch, "steps: []")
@@ -493,11 +506,17 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 			watch(state, fmt.Sprint("--until=", lost.Epoch)).want(t, 0, "")
 		}
 		RunProgram(t, released, "", "--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--epoch=", lost.Epoch)).want(t, 0, "lost")
+		d.operate("keep-history", "late/").want(t, 0, "")
+		Check(t, os.WriteFile(d.kept(registry.ReaderFile), readFile(t, filepath.Join(old, registry.ReaderFile)), 0o600))
 	})
 	Check(t, os.WriteFile(d.kept("receipt"), lost.Receipt().Bytes(), 0o600))
 	done := d.restore("second", "k1")
 	d.serveAll()
 
+	fmt.Fprintln(imported, `{"key":"imported later","value":""}`)
+	if err := errors.Join(imported.Close(), importing.Wait()); err == nil || !strings.Contains(said.String(), "is LOST") {
+		t.Errorf("an import across the restore ended with %v and %q", err, said)
+	}
 	restarted := d.open(lost.Signed)
 	for _, reader := range []toldClient{c, restarted} {
 		if got := reader.get(t, "kept/a", done.FirstEpoch+1); string(got.Value) != "stays" {
@@ -524,10 +543,14 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 		t.Errorf("a read of a lost epoch gave %v", err)
 	} else if v, err := d.open(nil).GetAsOf(t.Context(), []byte("kept/a"), lost.Epoch); !errors.Is(err, client.ErrLost) {
 		t.Errorf("as of a lost epoch got %+v (%v)", v, err)
+	} else if got, err := d.open(nil).Get(t.Context(), []byte("kept/a"), client.MinEpoch(lost.Epoch)); !errors.Is(err, client.ErrLost) {
+		t.Errorf("a read that counts on a lost epoch got %+v (%v)", got, err)
 	} else if root, err := c.Root(t.Context(), client.AtEpoch(1)); err != nil || root.Lost {
 		t.Errorf("the root of epoch 1 is %+v (%v)", root, err)
 	}
+	browser("kept/a", lost.Epoch, fmt.Sprintf("failed: LostEpochError: epoch %d was lost when the registry was restored [%d]", lost.Epoch, done.Base))
 	d.operate("verify", d.kept("receipt")).want(t, 0, "LOST")
+	d.operate("keep-history", "late/").want(t, 0, "kept since epoch 1099")
 	d.run("--config", d.kept(registry.ReaderFile), "get", "kept/a", fmt.Sprint("--epoch=", lost.Epoch)).want(t, 4, "lost when the registry was restored")
 	for _, args := range [][]string{{"get", "kept/a"}, {"root"}, {"put", "released", "v"}} {
 		if out := RunProgram(t, released, "", append(args, "--config", d.kept(registry.ClientFile))...); out.Code == 0 || out.Stdout != "" {
@@ -540,6 +563,7 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 
 	// The old cluster returns to the same addresses, and seals on while its archive is away.
 	d.kill()
+	restored := filepath.Join(d.current, registry.ClientFile)
 	d.current = old
 	for _, folder := range d.machines() {
 		if filepath.Base(folder) != "archive" {
@@ -553,7 +577,10 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 	}
 	if got, err := c.Get(t.Context(), []byte("kept/a")); err == nil {
 		t.Errorf("a client that has seen the hand-over read %q from the old cluster", got.Value)
+	} else if got, err := c.Statement(t.Context(), 0); err == nil {
+		t.Errorf("it took the old cluster's statement of epoch %d", got.Epoch)
 	}
+	d.run("--config", restored, "revoke", "publisher", "founder", "--unlisted").want(t, 1, "not in root log 1")
 	d.serve(filepath.Join(old, "machines", "archive"))
 	Eventually(t, func() error {
 		if stopped, err := filepath.Glob(filepath.Join(old, "machines", "*", "sealer-*", "handed-over")); err != nil || len(stopped) < 3 {
@@ -597,6 +624,10 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	}
 	seal(t, c.Client, 0, 3000)
 	d.awaitBackedUp(c.put(t, "b", "first log"))
+	away := must(client.LoadConfig(d.kept(registry.ReaderFile)))
+	away.Seeds = []string{fmt.Sprint("http://127.0.0.1:", devcluster.FreePorts(1))}
+	Check(t, away.Save(d.kept("away.json")))
+	d.run(append(d.restoreArgs("out of reach", "k2"), "--config", d.kept("away.json"))...).want(t, 4, "still growing")
 	d.kill()
 	d.run(d.restoreArgs("dismissed", "k1")...).want(t, 1, "is not one of the 1 recovery keys")
 
@@ -643,6 +674,18 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	if got := reportOf(t, d.run("verify-export", d.url, "--config", d.kept(registry.ReaderFile), "--json")); got.Epoch < last {
 		t.Errorf("the backup is of epoch %d, want %d or later", got.Epoch, last)
 	}
+	// The bucket loses the hand-over, which the charter has too, and for a while that as well.
+	store, id := d.bucket.Store(t, "registry"), c.Key().ID()
+	charters := fmt.Sprintf("%x/3/archive-1/registry", id[:8])
+	path := charters + "/" + slices.MaxFunc(must(store.List(t.Context(), charters)), func(a, b bucket.Entry) int { return strings.Compare(a.Name, b.Name) }).Name
+	charter := must(bucket.Get(t.Context(), store, path, 1<<20))
+	for _, e := range must(store.List(t.Context(), charters)) {
+		Check(t, store.Delete(t.Context(), charters+"/"+e.Name))
+	}
+	d.run(d.restoreArgs("third", "k2")...).want(t, 1, "nothing shows who has been revoked")
+	Check(t, store.Delete(t.Context(), fmt.Sprintf("%x/handovers/0", id[:8])))
+	d.run(d.restoreArgs("third", "k2")...).want(t, 1, "no longer shows how")
+	Check(t, store.Put(t.Context(), path, bytes.NewReader(charter)))
 	third := d.restore("third", "k2")
 	if third.Log != 4 || third.Base < last {
 		t.Fatalf("got %+v, want root log 4 from epoch %d or later", third, last)

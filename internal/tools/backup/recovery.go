@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
@@ -14,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -33,7 +35,11 @@ type Recovery struct {
 	place    place
 	stock    *stock
 	signed   *wire.SignedCharter
-	keyFiles map[string][]string // by label
+	keyFiles map[string][]string    // by label
+	blocks   map[string]wire.Epochs // of the root log, by name
+	rootsEnd uint64                 // of those that are not lost
+	reach    uint64                 // of the stock
+	openedAt time.Time
 }
 
 // OpenRecovery reads the newest charter in a place, which must have appointed recovery keys.
@@ -45,14 +51,10 @@ func OpenRecovery(ctx context.Context, pinned *verify.RegistryKey, dir string) (
 		return nil, err
 	}
 	// One that cannot be read may have the last revocations.
-	c := r.stock.newestCharter(ctx, func(fault error) {
-		if !errors.Is(fault, fs.ErrNotExist) {
-			err = errors.Join(err, fault)
-		}
-	})
+	c := r.stock.newestCharter(ctx, func(fault error) { err = errors.Join(err, fault) })
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%w; delete a damaged charter only if another archive's is as new", err)
+		return nil, fmt.Errorf("%w; without it nothing shows who has been revoked, so put it back, or move that archive's whole folder away and restore from the others", err)
 	case c == nil:
 		return nil, fmt.Errorf("%s has no charter of this registry, so no archive has backed it up there", dir)
 	case len(c.key.Successions()) < len(r.stock.key.Successions()):
@@ -62,11 +64,58 @@ func OpenRecovery(ctx context.Context, pinned *verify.RegistryKey, dir string) (
 		return nil, errors.New("the registry has appointed no recovery keys, so it cannot go on under its key; 'shardroot restore' loads the backup into a new one")
 	}
 	r.Key, r.Charter, r.signed, r.Appointment = c.key, c.Charter, c.signed, c.signed.Appointed()
+	if r.reach, err = r.stock.reach(ctx); err != nil {
+		return nil, err
+	} else if err := r.listRoots(ctx); err != nil {
+		return nil, err
+	}
+	r.openedAt = time.Now()
 	return r, r.readManifest(ctx)
+}
+
+// CharterEpoch returns the epoch up to which the Charter has every revocation.
+func (r *Recovery) CharterEpoch() uint64 { return r.signed.Epoch }
+
+// ErrGrowing means that an archive is still writing to the backup.
+var ErrGrowing = errors.New("the backup is still growing")
+
+// longestLook bounds the wait of AwaitStill.
+const longestLook = 70 * time.Second
+
+// AwaitStill returns nil if nothing has been added since r was opened. It first gives an archive of an idle registry the time to.
+func (r *Recovery) AwaitStill(ctx context.Context) error {
+	if !wait.For(ctx, min((objects.CharterEpochs+4)*r.Charter.EpochInterval, longestLook)-time.Since(r.openedAt)) {
+		return ctx.Err()
+	}
+	now, err := takeStock(ctx, r.place, r.stock.key)
+	if err != nil {
+		return err
+	} else if now.key.Log() != r.Key.Log() {
+		return objects.ErrHandedOver
+	}
+	reach, err := now.reach(ctx)
+	if err == nil && reach > r.reach {
+		return fmt.Errorf("%w, and a restore would declare the later writes lost: stop the old sealers, and try again once their archives have stored the rest", ErrGrowing)
+	}
+	return err
 }
 
 // Close deletes what Replay has written.
 func (r *Recovery) Close() error { return r.Base.Close() }
+
+func (r *Recovery) listRoots(ctx context.Context) error {
+	entries, err := r.place.List(ctx, objects.RootsPrefix(r.Key.ID()))
+	r.blocks = map[string]wire.Epochs{}
+	for _, e := range entries {
+		epochs, ok := objects.BlockEpochsOf(e.Name)
+		if log := verify.LogOf(epochs.First); ok && log > r.Key.Log() {
+			return fmt.Errorf("the backup has roots of root log %d, and no charter of it; put one back, since readers who have seen that log would refuse this hand-over", log)
+		} else if ok && !r.Key.IsLost(epochs.First) {
+			r.blocks[e.Name], r.rootsEnd = epochs, max(r.rootsEnd, rootlog.Lost(r.Key.Lost()).Clip(epochs.First, epochs.End))
+		}
+	}
+	return err
+}
 
 func (r *Recovery) readManifest(ctx context.Context) error {
 	entries, err := r.place.List(ctx, objects.KeyPrefix(r.Key.ID()))
@@ -126,8 +175,15 @@ func (r *Recovery) Replay(ctx context.Context, how Archived) error {
 	case len(e.Signed.Successions) > len(r.Key.Successions()):
 		return fmt.Errorf("the backup's charter lacks a change of sealers or of recovery keys, so readers who know of that would refuse the hand-over; "+
 			"if they can be given the new config, add --epoch %d", e.Signed.Successions[len(r.Key.Successions())].Epoch-1)
-	case r.signed == r.stock.first && verify.LogOf(e.Signed.Epoch) == r.Key.Log() && r.signed.Epoch != e.Signed.Epoch:
-		return errors.New("the backup has lost its last charter, without which it cannot tell who has been revoked")
+	case e.Signed.Epoch > r.signed.Epoch+3*objects.CharterEpochs:
+		stale := fmt.Errorf("the backup has the records of epoch %d, but the revocations only up to epoch %d", e.Signed.Epoch, r.signed.Epoch)
+		if how.Epoch == nil {
+			return fmt.Errorf("%w; if you know whom to revoke again, add --epoch %d", stale, e.Signed.Epoch)
+		}
+		how.Warn(stale)
+	}
+	if end := max(r.rootsEnd, r.signed.Epoch); r.Key.EpochsBetween(e.Signed.Epoch, end) > objects.CharterEpochs {
+		how.Warn(fmt.Errorf("the backup shows that the registry reached epoch %d, well past the base", end-1))
 	}
 	return nil
 }
@@ -152,18 +208,14 @@ func (r *Recovery) WriteBases(ctx context.Context, path func(shard uint32) strin
 
 // WriteRoots gives a chronicle the root log up to the base, and returns the epochs that the backup lacks.
 func (r *Recovery) WriteRoots(ctx context.Context, to *chronicle.Roots, progress Progress) (lacking wire.EpochSet, _ error) {
-	entries, err := r.place.List(ctx, objects.RootsPrefix(r.Key.ID()))
-	if err != nil {
-		return nil, err
-	}
 	w := &rootsWriter{Recovery: r, to: to}
 	for _, run := range to.Lost() {
 		w.done = append(w.done, wire.Epochs(run))
 	}
 	var names []string
-	for _, e := range entries {
-		if epochs, ok := objects.BlockEpochsOf(e.Name); ok && !to.Lost().Has(epochs.First) && epochs.First <= r.Base.Signed.Epoch {
-			names = append(names, e.Name)
+	for name, epochs := range r.blocks {
+		if !to.Lost().Has(epochs.First) && epochs.First <= r.Base.Signed.Epoch {
+			names = append(names, name)
 		}
 	}
 	if err := inParallel(ctx, names, progress, w.writeBlock); err != nil {
@@ -182,7 +234,7 @@ func (r *Recovery) WriteRoots(ctx context.Context, to *chronicle.Roots, progress
 			}
 		}
 	}
-	err = w.write(&objects.Block{First: r.Base.Signed.Bytes()})
+	err := w.write(&objects.Block{First: r.Base.Signed.Bytes()})
 	return w.lacking(), err
 }
 
