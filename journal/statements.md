@@ -49,5 +49,5 @@ The statement itself is about 280 bytes with three sealers. A node checks no sig
 
 ## Room for a hand-over
 
-A later release may hand a registry over to a new root log, whose epochs start at a multiple of 2^40. The statement has the log's number, an epoch apart from the checkpoint's size, and a hash for what permits that.
-This release refuses any number but 0, and any epoch that does not end its checkpoint. It ignores the hash, and a last field of bytes, so that a later release can say more without shutting these clients out.
+A registry may be handed over to a new root log, whose epochs start at a multiple of 2^40. The statement has the log's number, an epoch apart from the checkpoint's size, and a hash for what permits that.
+[The hand-over](handover.md) has since taken up the number and the hash. A verifier refuses any epoch that does not end its checkpoint. It ignores a last field of bytes, so that a later release can say more without shutting these clients out.

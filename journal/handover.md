@@ -1,0 +1,58 @@
+# Handing a registry over
+
+A backup could only be loaded into a new registry, with a new key for every reader and new credentials for every publisher. Now offline keys can bring it back under its own key.
+[The manual](../docs/recovery.md) has the drill and the rules, and [research/handover](../research/handover/README.md) the model.
+
+## The new log
+
+The old cluster may have sealed epochs that the backup lacks, and may come back and seal more. So the new one must not use any number that the old one could. It starts at the next multiple of 2^40.
+
+| The new log's tree | |
+|---|---|
+| A tree of its own, whose leaf 0 is epoch 2^40 | Every verifier, tile and proof would need an offset, and a reader would need a second kind of proof to link the two trees |
+| The old tree padded with empty leaves, under the old origin | A witness that has cosigned a lost epoch could never cosign again, and would rightly report a fork |
+| The old leaves up to the base, then empty ones, under a new origin | **Chosen.** Leaf E is still epoch E, and an ordinary consistency proof shows that the base has stayed. The empty subtrees are computed, and take no disk |
+
+The hand-over is a succession, so every root, receipt and statement already had a place for it. Its encoding starts with an empty list of sealers, which released clients refuse before they use anything.
+
+The recovery keys are not in the registry key, since existing registries must be able to appoint them. The sealers sign an appointment instead. A signature cannot be taken back, so it covers the successions so far, and a succession to the same sealers dismisses the keys.
+
+## What the model found
+
+It visits up to 525,561 worlds, and shows that each of eighteen flaws breaks a promise. Two of those were in the design.
+
+- The bucket's record was named by the log that it begins. Two restores at once then took different numbers, and both started. It is now named by the log that it ends.
+- A base could lie in a log of which the charter knew nothing.
+
+## What the drill found
+
+Code that subtracts one epoch from another had mostly been written for a first epoch of 0.
+
+- An archive's expiry asked for the roots of lost epochs.
+- A count of the window's interims underflowed.
+- Restored shards seemed to have just split, and merged at once.
+- A watch that audits history saw lost versions go, and would have called that tampering. It now requires that only lost ones go, and that each key is as its newest version says.
+
+## What a review found
+
+Someone who had written none of it tried it on real processes. The verifiers held. What failed was the trust in what surrounds them, which the model had taken for granted.
+
+| It was possible that | Now |
+|---|---|
+| An older or missing charter brought a revoked publisher back, since nothing tied the charter to the base | Charters are renewed, a restore bounds their age, and it prints their epoch. A bucket can still hide the revocations of the last 90 epochs |
+| A key that was read from a pipe signed twice for one log | Only ordinary files are taken |
+| The loss of one object hid a whole root log | Any later charter shows the hand-over, and any sign of a log that cannot be followed stops the restore |
+| A live cluster was declared lost, because its seeds were out of reach | The bucket must stay still for 34 beats, in which even an idle archive writes |
+| An import counted lost writes as sealed, and a read with a lost least epoch passed | Both fail |
+| An operator's change went to the old cluster | The shard map must be of the config's root log |
+
+## Results
+
+RESULTS
+
+## Left out
+
+- The new cluster proves no epoch before its first. The old archives' objects still have them.
+- A shard that was silent holds the base back for all. Taking the other shards' later writes would give a state that nobody signed.
+- A search by time refuses any time before the hand-over.
+- No test has run against Amazon's S3, or restored onto separate machines.
