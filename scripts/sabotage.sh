@@ -1061,7 +1061,7 @@ guard "the test of whether a write changes its key" internal/testing/sim TestHis
 	internal/format/wire/history.go ' && changes(op)' ''
 
 guard "a verifier's test that a root is from the kept epochs" internal/testing/e2e TestHistory \
-	verify/history.go 'p == nil || epoch < p.From || q.KeysOnly' 'p == nil || q.KeysOnly'
+	verify/history.go 'p == nil || !v.key.Precedes(p.From, epoch) || q.KeysOnly' 'p == nil || q.KeysOnly'
 
 guard "the wait for a full stop before a folder is converted" internal/testing/e2e TestAMachineThatIsUpgradedAloneCanGoBack \
 	internal/app/daemon/format.go 'why == nil && witnessed' 'witnessed'
