@@ -176,18 +176,21 @@ func (a *app) initFrom(cmd *cobra.Command, f *initFlags) (err error) {
 		a.warn("the config's seeds are none of the new one's, so clients find the registry only if those names lead to its nodes")
 	}
 	chain, config := done.Key.Successions(), filepath.Join(f.dir, registry.ClientFile)
-	start, folders := chain[len(chain)-1], f.folders()
+	start, folders, revokedBy := chain[len(chain)-1], f.folders(), fmt.Sprint("epoch ", done.RevokedBy)
+	if verify.LogOf(done.RevokedBy) > 0 && done.RevokedBy == verify.LogStart(done.RevokedBy) {
+		revokedBy = "the last restore"
+	}
 	return a.print(map[string]any{
 		"config": config, "machines": folders, "shards": done.Shards, "records": done.Records, "revocations": done.Revocations, "revocations_epoch": done.RevokedBy,
 		"log": done.Key.Log(), "origin": done.Key.Origin(), "first_epoch": start.Epoch, "base_epoch": start.Handover.Base, "base_time": start.Handover.BaseTime.UTC(),
-	}, "Restored %s in %s as of epoch %d (%s), and %s as of epoch %d.\nAll that was sealed after epoch %[3]d is declared lost. The registry goes on with epoch %[7]d, in root log %d.\n\n"+
+	}, "Restored %s in %s as of epoch %d (%s), and %s as of %s.\nAll that was sealed after epoch %[3]d is declared lost. The registry goes on with epoch %[7]d, in root log %d.\n\n"+
 		"1. Copy each folder in %s to its machine.\n"+
 		"2. On each machine, within a day: shardroot serve FOLDER\n"+
 		"3. Here: shardroot --config %s status\n"+
 		"4. Add an archive with the same bucket. Until then nothing new is backed up.\n\n"+
 		"Readers and publishers keep their configs. Witnesses must be given the new log; see docs/recovery.md.",
 		count(done.Records, "record"), count(done.Shards, "shard"), start.Handover.Base, start.Handover.BaseTime.UTC().Format(time.RFC3339),
-		count(done.Revocations, "revocation"), done.RevokedBy, start.Epoch, done.Key.Log(), filepath.Dir(folders[0]), config)
+		count(done.Revocations, "revocation"), revokedBy, start.Epoch, done.Key.Log(), filepath.Dir(folders[0]), config)
 }
 
 // sealingLook is how long the seeds get to show a root, and then each later one.
