@@ -27,7 +27,7 @@ start() {
 	done
 	wait "${waits[@]}"
 }
-backed_up() { "$program" archives --json | jq -es '.[0].backup | .trouble == null and .epoch != null and .age_seconds < 5' >/dev/null; }
+backed_up() { "$program" archives --json 2>/dev/null | jq -es '.[0].backup | .trouble == null and .epoch != null and .age_seconds < 5' >/dev/null; }
 
 echo host,port,domain >"$work/machines.csv"
 for i in 0 1 2; do echo "127.0.0.1,$((PORT + 10 * i)),rack-$i"; done >>"$work/machines.csv"
