@@ -48,7 +48,30 @@ Someone who had written none of it tried it on real processes. The verifiers hel
 
 ## Results
 
-RESULTS
+`scripts/drill.sh` ran once to its end with 10,043,753 records in 128 shards, under 4,000 writes a second. Three nodes, their sealers, the archive and SeaweedFS shared 20 cores of an AMD EPYC and one disk, and `init` had four of those cores.
+
+| | Measured | Target |
+|---|--:|--:|
+| From the base's date to the kill | 1.2 s | 5 s |
+| `init --from`, which waits 68 s for a still bucket while it works | 71 s | |
+| From its start until every process was ready and a write was sealed | 178 s | 600 s |
+
+That leaves out copying the folders to their machines. The registry then sealed 32,695 writes with no refusal and no wrong answer, and passed an audit.
+An earlier run had killed the cluster before its archive had stored the opening key, through a fault of the script, and nothing could be restored. `init` now says that at once.
+
+With 200,000 records and a folder for a bucket, three turns lost 1.0 to 1.3 s. In four runs of `TestTheDrill`, the last acknowledgement came 1.0 s after the base's date.
+A run on four cores that could not carry its load, and whose archive was still making its first copy, lost 8.1 s.
+
+`scripts/archive-cost.sh plain` ran three turns each of 3a833e14, which has no objects, and of this change. They ran side by side on six cores each, beside the drill.
+
+| For each sealed write | 3a833e14 | Now |
+|---|--:|--:|
+| The share of the nodes' profiles that answers pulls | 2.8, 3.0 and 2.6% | 3.7, 4.9 and 2.6% |
+| The nodes' CPU with an archive | 134, 137 and 205 µs | 154, 161 and 173 µs |
+| The same without one | 132, 132 and 141 µs | 142, 141 and 164 µs |
+| The archive's CPU | 111 to 144 µs | 169 to 183 µs |
+
+The pulls' share rose by 0.9 points on average, against a target of 2, and [eleven earlier turns](buckets.md#results) showed no rise. The totals are too noisy to show 2% either way.
 
 ## Left out
 
