@@ -3,11 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
-
-### Lost data
-
-- [An epoch whose index and whole object are lost costs the later epochs of other shards](bugs/lost-object-and-index-cost-later-epochs.md)
+## Bugs: open (16)
 
 ### Broken promise
 
@@ -20,14 +16,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
-- [A nearly full link goes on carrying multiproofs that are not used](bugs/narrow-link-carries-unused-multiproofs.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
-- [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: limit (6)
@@ -61,7 +55,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (688)
+## Bugs: fixed (692)
 
 ### Lost data
 
@@ -110,6 +104,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
 - [A store that had lost a record of its log kept a page from being pieced together](bugs/lost-log-record-defeats-piecing.md)
+- [An epoch whose index and whole object are lost costs the later epochs of other shards](bugs/lost-object-and-index-cost-later-epochs.md)
 - [One missing file made a whole volume of an archive unreadable](bugs/lost-table-costs-a-whole-volume.md)
 - [A mend ignored the stored batches in the WAL, and the node then deleted them](bugs/mend-ignores-stored-batches-in-the-wal.md)
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
@@ -203,6 +198,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Wrong answer
 
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
+- [A backup called an appealed transaction refused, and the next epoch took it](bugs/appeal-given-up-before-its-last-offer.md)
 - [`--at` gave a wrong root for a time that the clocks had jumped over](bugs/at-answers-in-a-jump.md)
 - [`--at` answered for a time in a jump of 10 s](bugs/at-answers-in-a-small-jump.md)
 - [After misdated roots, `--at` could choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
@@ -584,6 +580,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A misplaced block inside a WAL segment keeps a node from starting, or is replayed as its own](bugs/misplaced-block-in-the-wal.md)
 - [A misplaced block at the head of a file keeps a process from starting](bugs/misplaced-block-stops-the-start.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
+- [A nearly full link goes on carrying multiproofs that are not used](bugs/narrow-link-carries-unused-multiproofs.md)
 - [A new machine at a readdressed machine's old address silently takes its domain and site](bugs/new-machine-inherits-a-moved-domain.md)
 - [nginx rejects the shipped front's file once the first or second node is taken out](bugs/nginx-rejects-a-list-without-its-first-node.md)
 - [No alert reported a sealer that was behind or had lost data, or a pin without a copy](bugs/no-alert-for-sealers-or-pins.md)
@@ -715,6 +712,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
 - [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
 - [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
+- [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
 - [Transactions overdrew a publisher's rate by minutes' worth at once](bugs/transactions-pass-the-rate.md)
 - [A crowd of TypeScript reads gave up on the overload that it had caused](bugs/ts-crowd-gives-up-on-its-own-overload.md)
 - [`deleteRange` rejected as if it had sent nothing, after deleting records](bugs/ts-delete-range-rejects-after-deleting.md)
@@ -821,6 +819,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)
+- [Feeding many caches from busy members](feeding-caches.md)
 - [The final checks](final-check.md)
 - [A registry starts once](first-start.md)
 - [What a nearly idle node pays](fixed-costs.md)
@@ -829,6 +828,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Raft among boots: the sealers' side of the keepers](founding.md)
 - [Reading through one URL](front.md)
 - [What a client makes of a proxy's replies, and where nodes may send it](fronts.md)
+- [The curve's work on full shards](full-shards.md)
 - [Toward 3 billion records](full-size.md)
 - [What a write still costs between its parsing and its fold](garbage-and-copies.md)
 - [Lone reads are gathered in the node](gathered-reads.md)
@@ -847,10 +847,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The six-core peak against b9282241, on a machine of its own](last-comparison.md)
 - [Timings of f68a0087, and of its new features](last-timings.md)
 - [Closing batches as late as the cores allow](late-batches.md)
+- [Why reads were late on idle machines](late-reads.md)
 - [Each role at its least budget, with 8,192 shards](least-budgets.md)
 - [Reading the code against its libraries](library-review.md)
 - [Histories that the sealers cannot tell apart](look-alikes.md)
 - [Many keys against one root, and the newest N](many-keys.md)
+- [A crowd's write, and 100,000 publishers](many-publishers.md)
 - [Membership](membership.md)
 - [Holding a node to its memory budget](memory.md)
 - [Noticing and mending damage in archives](mending-archives.md)
@@ -873,10 +875,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A store built around pages](page-store.md)
 - [Making a shard's pages from an export's](pages-of-an-export.md)
 - [Pages: the digest and the proof layout](pages.md)
+- [A pairing in lanes](pairing.md)
 - [When a watcher passes over epochs, and where it goes on](passing-gaps.md)
 - [Keeping acknowledgements in time on full cores](peak.md)
+- [The TypeScript client on a phone](phone-client.md)
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
+- [Where the first 90 s after a power cut go](power-cut.md)
 - [A write's outcome is proven, or it is unknown](proven-outcomes.md)
 - [How the clients get a proven outcome for each write](proven-writes.md)
 - [Publishers](publishers.md)
@@ -906,6 +911,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many small nodes](scale.md)
 - [One scheduler for a node's cores](scheduler.md)
 - [A fixed schedule of seals](seal-schedule.md)
+- [From a seal to its notices](seal-to-notice.md)
 - [A sealer that comes back](sealer-recovery.md)
 - [The sealers](sealers.md)
 - [What a search by time can promise](searching-by-time.md)
@@ -929,6 +935,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A successor starts with its terms](successors-terms.md)
 - [Ordinary hosts](surroundings.md)
 - [Keeping the limits on full cores](tails.md)
+- [Ten thousand nodes and more](ten-thousand-nodes.md)
 - [Curve work that waits for a reader](term-checks.md)
 - [When a little garbage is worth a fold](thin-garbage.md)
 - [Trails: a keeper takes only marks that extend its own](trails.md)
@@ -937,8 +944,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The transport, and giving a state machine its cores](transport.md)
 - [Which transactions the shards offer from a backlog](turns.md)
 - [A clock for the TypeScript tests](typescript-test-clock.md)
+- [Five failures of tests that nobody had explained](unexplained-failures.md)
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
+- [A stranger can join, and cannot hurt by accident](volunteers.md)
 - [A watch's cost goes with its changes](watch-log.md)
+- [Watching names, and catching up in one step](watching-names.md)
 - [Where the time goes at the full size](where-the-time-goes.md)
 - [Who ends the hold](who-ends-the-hold.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
@@ -947,3 +957,4 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Work that grows with the nodes](work-that-grows-with-the-nodes.md)
 - [The CPU of a write](write-cost.md)
 - [One stream to each node, and credit](write-stream.md)
+- [Writes travel in company](writes-in-company.md)
