@@ -94,7 +94,7 @@ func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure erro
 		return failure
 	}
 	outrun := epoch > next && epoch == w.latest
-	if g.tries++; g.end+g.slack() > w.latest {
+	if g.tries++; g.end+g.slack() >= w.latest {
 		if err := w.learnLatest(ctx); err != nil {
 			return err
 		}

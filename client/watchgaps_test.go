@@ -96,16 +96,24 @@ func TestAWatchWaitsForTheArchivesOfItsKeysAlone(t *testing.T) {
 	wantStep(t, archived, first+2, "2")
 }
 
-// A step over a gap takes five epochs, so the oldest of the window never lasts. The caller then takes as long over it.
+// With the shorter window, a try aims at just the epoch that was the latest when the call began.
 func TestASlowWatchResumesAndStillSkipsOnlyWhatIsGone(t *testing.T) {
 	t.Parallel()
-	const window, stepEpochs = 20, 5
+	for _, window := range []uint64{13, 20} {
+		t.Run(fmt.Sprint(window), func(t *testing.T) { testSlowWatch(t, window) })
+	}
+}
+
+// A step over a gap takes five epochs, so the oldest of the window never lasts. The caller then takes as long over it.
+func testSlowWatch(t *testing.T, window uint64) {
+	t.Parallel()
+	const stepEpochs = 5
 	f := newFake(t, fruit)
 	f.keep(window)
 	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
 	var mu sync.Mutex
 	var newest, tried uint64
-	seal := func(epochs int) {
+	seal := func(epochs uint64) {
 		for range epochs {
 			newest = f.put(map[string]string{"apple": fmt.Sprint(newest)})
 		}

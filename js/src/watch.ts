@@ -324,7 +324,7 @@ export class Watcher {
     if (epoch > source.held() || !mayBeGone || !(await gap.passes(next, epoch, codes.includes("outside_window"), signal))) throw error;
     // A watcher that is too slow even for the latest epoch would otherwise never end the call.
     const outrun = epoch > next && epoch === source.held();
-    if (gap.aim(next) > source.held()) await this.latest(next, signal);
+    if (gap.aim(next) >= source.held()) await this.latest(next, signal);
     if (outrun || epoch >= source.held()) throw error;
     return undefined;
   }
