@@ -60,7 +60,7 @@ export class Courier {
     private readonly largeTurns: LargeTurns,
     private readonly patienceMs: number,
   ) {
-    const lanesTo = (path: Path) => new Lanes<Sending>(path, port);
+    const lanesTo = (path: Path) => new Lanes<Sending>(path, port, () => this.renewRoutes());
     this.lanes = { writes: lanesTo("writes"), small: lanesTo("txns"), large: lanesTo("txns"), spare: lanesTo("txns") };
     this.resends = new Resends(client.nodes.retries);
     this.appeals = new Appeals(port);
@@ -149,6 +149,13 @@ export class Courier {
       else large.failures.delete(shard);
     }
     this.largeTurns.review();
+  }
+
+  private async renewRoutes(): Promise<void> {
+    const fetching = this.routes();
+    const routes = await fetching;
+    if (routes && performance.now() - routes.fetchedAt > MIN_ROUTES_AGE_MS && this.fetching === fetching) this.fetching = undefined;
+    await this.routes();
   }
 
   private async fetchRoutes(): Promise<Routes | undefined> {

@@ -121,6 +121,8 @@ export class Lanes<T extends Consignment> {
   constructor(
     private readonly path: Path,
     private readonly port: WritePort,
+    /** Resolves once `follow` has had a recent map, or no seed gives one. */
+    private readonly renewRoutes: () => Promise<void>,
   ) {}
 
   /** Makes one attempt at some writes, and reports each one's end once, as soon as it is known. */
@@ -248,6 +250,8 @@ export class Lanes<T extends Consignment> {
     if (passage.narrowBytes > 0 && performance.now() - this.silentSince > DEAD_LINK_MS) {
       for (const other of this.turns) handBack(empty(other), "no node answers", this.silentSince);
     }
+    // Those that wait were routed before this silence, and one attempt at a paused node takes much of their patience.
+    if (!answered && tookMs >= QUICK_MS && waits(lane)) await this.renewRoutes();
     this.schedule(lane);
     this.takeTurns();
   }
