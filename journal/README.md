@@ -3,13 +3,14 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (16)
+## Bugs: open (17)
 
 ### Broken promise
 
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
+- [A volume that can never be copied whole keeps its purged values on disk](bugs/damaged-volume-keeps-purged-values.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
@@ -834,6 +835,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Lone reads are gathered in the node](gathered-reads.md)
 - [Making copies, mirrors and splits give way](giving-way.md)
 - [A second round for a backlog of transactions](halved-epochs.md)
+- [Handing a registry over](handover.md)
 - [Who decides that versions are hidden](hiding-versions.md)
 - [The history checker and the fault runner](history-checker.md)
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
