@@ -96,7 +96,8 @@ def _standing(reply: JSON) -> JSON:
 
 
 def signed_root_of(reply: JSON, data: bytes = b"") -> SignedRoot:
-    return SignedRoot(_bytes(reply, "root"), reply["epoch"], _time(reply), data or _bytes(reply, "data"), **_standing(reply))
+    data = data or _bytes(reply, "data")
+    return SignedRoot(_bytes(reply, "root"), reply["epoch"], _time(reply), data, **_standing(reply))
 
 
 def answer_of(reply: JSON, receipt: bytes = b"") -> Answer:

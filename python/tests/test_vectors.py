@@ -67,7 +67,8 @@ class Vectors(unittest.TestCase):
                     continue
                 claim = registry.check_receipt(data, root, epoch)
                 seen.add(type(claim))
-                self.assertEqual((claim.epoch, claim.lost, claim.receipt), (want.get("epoch"), want.get("lost", False), data))
+                self.assertEqual((claim.epoch, claim.receipt), (want.get("epoch"), data))
+                self.assertEqual(claim.lost, want.get("lost", False))
                 if isinstance(claim, shardroot.Answer):
                     self.assertEqual(claim.value, bytes.fromhex(want.get("value", "")) if want["present"] else None)
                 elif isinstance(claim, shardroot.Range):
