@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // awaitStored waits until every archive has all that is sealed.
@@ -96,4 +97,30 @@ func TestAShardWhoseMachinesAreGoneMovesToOthersFromAnArchive(t *testing.T) {
 	if got := contents(t, c.Client); !maps.Equal(got, want) {
 		t.Errorf("got %d records, want the %d that were sealed", len(got), len(want))
 	}
+}
+
+func TestKnownAShardComesBackFromAnArchiveWithItsPins(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Archives, o.Spec.Shards = 3, 1, 1, 1 })
+	pinned := pinnedWrite(t, c, "key", "old")
+	sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("new")})
+	awaitStored(t, c)
+	for _, p := range c.Nodes {
+		p.Kill()
+	}
+	for _, p := range c.Nodes {
+		Check(t, os.RemoveAll(p.DataDir))
+	}
+	c.Restart(t, c.Nodes...)
+	if got := contents(t, c.Client); got["key"] != "new" {
+		t.Fatalf("got %q, want what was sealed", got)
+	}
+	for i := range 20 { // The nodes have these epochs in which to copy the pin.
+		sealOne(t, c, client.Write{Key: []byte("other"), Value: fmt.Append(nil, i)})
+	}
+	c.Archives[0].Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := c.Client.Get(ctx, []byte("key"), client.AtEpoch(pinned))
+	known.Bug(t, "rescued-shard-lacks-its-pins", err)
 }
