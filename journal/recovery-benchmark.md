@@ -44,6 +44,7 @@ Five cells again ran side by side, each on six cores, and shared one disk. Each 
 
 No cell had a wrong answer, a ban, or a failover in its judged stretch. The cells that failed did so together, whatever their trigger, when the first compactions came. The disk was then busy for 99% of the time in the
 history's run, and was not watched in the first. We lost the message of the load that did not run. That cell passed alone on four cores, with 0.77%.
+So did all five of the history, one after another and at the same rate, with at most 0.1%. **Every cell has thus passed once, and three passes in three runs are still not shown.**
 
 ## A first run, on starved cores
 
