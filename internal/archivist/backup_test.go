@@ -41,7 +41,8 @@ var FreePorts func(count int) int
 type quickBucket struct {
 	bucket.Store
 	down, full atomic.Bool
-	puts       atomic.Int64
+	// Puts of charters are counted apart.
+	puts, charters atomic.Int64
 }
 
 func newQuickBucket() *quickBucket {
@@ -54,7 +55,11 @@ func (b *quickBucket) Put(ctx context.Context, name string, body io.ReadSeeker) 
 	} else if b.full.Load() {
 		return bucket.ErrRefused
 	}
-	b.puts.Add(1)
+	if strings.Contains(name, "/registry/") {
+		b.charters.Add(1)
+	} else {
+		b.puts.Add(1)
+	}
 	return b.Store.Put(ctx, name, body)
 }
 
@@ -411,6 +416,9 @@ func TestObjectsFollowTheBytesAndNotTheEpochs(t *testing.T) {
 	}
 	if puts, b := store.puts.Load()-before, m.reported().Backup; puts > 5 || b.Age > 10*interval {
 		t.Errorf("90 idle epochs took %d puts, and left the backup %v old", puts, b.Age)
+	}
+	if got, most := store.charters.Load(), 1+w.epoch()/objects.CharterEpochs; uint64(got) > most {
+		t.Errorf("the charter was stored %d times, want at most %d", got, most)
 	}
 	for w.epoch() < epochs {
 		m.backsUp()
