@@ -212,6 +212,10 @@ func (x *exchange) setCacheControl(answered bool) {
 func (x *exchange) send(status int, contentType []string, body []byte) error {
 	x.giveAllBack()
 	if err := x.reserve(int64(cap(x.proof)+max(cap(x.body), cap(body))), len(body) > smallBytes); err != nil {
+		// A flood of refused replies would otherwise make garbage faster
+		// than a starved collector clears it.
+		spare.Give(x.proof)
+		spare.Give(x.body)
 		x.proof, x.body, x.answer, x.reply = nil, nil, answer{}, httpwire.Answer{}
 		return err
 	}
