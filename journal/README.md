@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (17)
+## Bugs: open (18)
 
 ### Broken promise
 
@@ -21,6 +21,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
+- [A shard comes back from an archive without its pinned epochs](bugs/rescued-shard-lacks-its-pins.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
