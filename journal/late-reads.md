@@ -147,3 +147,29 @@ A full node's reads come 4 ms apart, so each finds its code and data in no cache
 | Several requests on a connection at once | It would halve the sockets' cost for one busy client, as batches do, and do nothing for a crowd |
 
 Hedges are now 4% of the reads in place of 3.2. By the profile that costs a full node about 0.5% more.
+
+## The peak on six cores
+
+`scripts/peak.sh` now deals its rates out among clusters that run side by side. Three of those on 32 cores seemed to slow each by a quarter, so we ran two. The machine was quiet and had no AVX-512 IFMA. Each rate ran for 14 s, and the builds took turns.
+
+    CELLS="0-5/6-11 16-21/22-27" KEY_CORES=0-31 DURATION=14s MISSES=1 RATES="four, 8% apart" scripts/peak.sh six-core --verify 0.01
+
+| Sealed a second within the limits | First run | Second | Third |
+|---|--:|--:|--:|
+| 3a833e14 | 48,600 | 53,700 | 60,700 |
+| 1bdd6f10 | 62,800 or more | **None: it missed at 53,700** | 66,600 or more |
+
+**That is 1.29, under 1 and 1.10 times, where 1.4 was wanted.** The two better figures were at the top of their lists of rates, with the cores full and a read p99 of 16 and 13 ms. No answer was wrong.
+
+**The first round after a preload is the weak one.** It sealed 8,500 to 9,500 for each CPU-second, and the second 10,400 and 11,100. It missed a limit in four of six clusters, twice with a read p99 of 110 and 214 ms.
+The release's first rounds, at rates up to a seventh lower, all held. We did not find the cause. Leaves that the preload dropped and its compactions are the suspects.
+
+Otherwise the cores end the peak, and no longer the reads' tail. With 50b7fe4a, acknowledgements broke at 60,500 a second while reads had 16 to 21 ms.
+
+Other traffic ran once, on 50b7fe4a, for 25 s at each rate, with three clusters side by side. The release was not run in these shapes, which are new. All kept every limit.
+
+| Shape | Offered writes a second | Cores in use, % | p99 in ms: the latest epoch, older ones, ranges |
+|---|---|---|---|
+| `large-values` | 10,000; 20,000 | 27; 49 | 5, 5, 8; 8, 8, 10 |
+| `ascending` | 15,000; 30,000 | 14; 21 | 6, 7, 7; 10, 33, 8 |
+| `old-reads`, with as many reads | 15,000; 30,000 | 47; 80 | 10, 10, 12; 16, 18, 23 |
