@@ -149,7 +149,7 @@ The quarter had 55,300 offered writes a second, and the whole 50,000 hot reads, 
 
 3. A fifth of those nodes' profile was one gauge reading the settings of every process on its machine, so its cost grew with the square of their number. We made no fault under load, since no load was within the limits.
 
-No finished round had a wrong answer. The last rounds of the quarter's main load and of the 10,000 nodes had not been judged when the machines were given back.
+No finished round had a wrong answer. The last round of the quarter's main load, and one part of twelve in each round of the 10,000 nodes, had not been judged when the machines were given back.
 We lost ten minutes of 400 cores to our own scripts: a sealer fetched 4,900 small files one at a time, and the profiler's ports fell among those of 90 nodes.
 
 ## The full size again
@@ -160,9 +160,39 @@ These questions were written before the machines started.
 2. Does a hot shard keep them there, where each node's share of it is a quarter as large?
 3. What do the loss of a twentieth of the machines with the leading sealer, and a power cut everywhere, cost now?
 
+This is one run of `b8041e0a`, with all 3 billion records, by the method above. The sealers' snapshots left out a node's former address, since an earlier build had made the registry; no address changed.
+Three starved load machines were replaced after the preload, and five machines sent the hot load. Bare TCP handshakes were over 25 ms in 0.5% of tries. The load began 95 s after all servers had been cut off and started.
+
+| Phase | Took | Limit | Half, 90% and the last of the machines | Computing, sending, disk, stolen, idle | Why the last were last |
+|---|--:|--:|---|---|---|
+| Making a key of 16,384 slices | 828 s | Not counted | One machine of 8 cores | | |
+| Preloading, on `23c668df` | 910 s | 110 s | 794, 847, 913 s | 29, 28, 2, 11, 30% in the first 600 s | Three load machines lost a third of their time. The others took about 630 to 720 s |
+| A start with no load: every shard has a quorum | 45 s | 15 s | | | |
+| An epoch at 226,800 offered: the last batch is closed | | | 574, 438, 54 ms before the seal | 20, 23, 1, 9, 47% | |
+| It is durable | | | 569, 433, 51 ms before | | |
+| It is computed | | | 536, 386, 44 ms before | | |
+| The backups are ready | | | 233, 130, 0 ms before | | 0.4% of the batches missed, and 95% of those on a tenth of the machines. Four of the worst six had 30 to 46% stolen |
+| The notice has come | | 55 ms | **117, 274, 390 ms after** | | The sealers. A quarter of the size had 40, 68 and 94 |
+| The epoch is readable | | | 146, 328, 612 ms after | | |
+| A write, typical and slowest 1% | 1.5 and 2.7 s; 0.6% late, of 211,600 sealed a second | 0.55 and 1.05 s | | | 1 to 7% were late in the load's first minute |
+| A read, the same | 3.9 and 20 ms in the median of the load machines; **2.8% late in all** | 2 ms | | | The two load machines with at most 3% stolen had 0.3 and 0.5% late. Those with 12 to 15% had 1 to 18% |
+| CPU for each write | 305 us in the nodes, 500 on their machines | 38 us | | | |
+| A hot shard at 50,000 reads a second | All served after 20 to 30 s; 9% late in its second minute | | | 22, 27, 1, 9, 42% | Other shards had up to 1.4% late writes for 20 s, and then 0.2% |
+| Twelve machines and the leading sealer are off for 60 s | Up to 2% of writes late and 0.4% refused, for 40 s. Roots were at most 2.2 s apart. Three copies 80 s after their return | | | | Up to 40 shards had no quorum for 45 s |
+| A power cut everywhere, without the hot load: 95% of a node's replicas serve | Under 5% of writes late after 145 s. **The limits were not back in 190 s** | 15 s | 79 s, 147 s, and not in 180 s | 39, 42, 1, 13, 5% in the first 90 s | 2 to 3% of writes and 6 to 15% of reads stayed late |
+| Two machines are then destroyed | 2 to 13% of writes late. **About 200 shards lacked a third copy after 160 s** | | | | The registry had not recovered from the cut. Eleven shards had no quorum for 130 s |
+
+1. **Writes keep their limit at the full size after the first minute, and reads do on load machines that have their cores.** Over all load machines they do not, so no run has yet kept every limit.
+2. **Caches no longer collapse,** but take far more than 4 s, and hot reads stayed over their limit.
+3. A twentieth of the machines costs little. A power cut still misses its 90 s.
+
+The recorded history of the faults had 20,158 sealed writes, 1,579 transactions and 158,986 proofs, and no violation. `bench` found no wrong answer in the first round, nor in the seven parts of the second that it had judged when the machines were given back.
+After the cut, the slowest acknowledgement of each ten seconds grew with the time since the cut, to 320 s. We did not find out why. We ran neither transactions nor higher rates.
+
 ## What stands in the way
 
-- **Reads' tail,** at every size. Half-idle machines have something waiting for their core half of the time, and a fifth of each core goes to tunnels and the kernel.
-- **The sealers' 0.3 to 0.5 s,** which is now up to half of an epoch.
-- **A start's checks** need 15 CPU-seconds of a node that gets under 60% of its core, and shares that with a load of 30 to 45%.
-- **Without AVX-512 the opening key takes about nine times as long:** 403 slices in 210 s on eight cores. We gave those machines back.
+- **The cores are half idle at the brief's load,** whose 240 machines are needed for their disks. Of the busy half, 40% is the tunnels and the kernel outside the nodes. A write costs eight times its floor, and [its profile is flat](writes-in-company.md).
+- **Hosts that steal a tenth of the time, and up to half of one machine's,** make most of the late reads and missed seals that are left.
+- **The last notice takes 0.4 s** on sealers of two cores.
+- **After a power cut the cores are full** for two minutes, with checks, cold pages and a load that does not wait.
+- **A small node costs more on these machines than at home.** [The cause of the 10,000 nodes' collapse](ten-thousand-nodes.md) was reproduced and removed on one machine, but they have not been run again.

@@ -24,3 +24,4 @@ the sealers kept their leader and nothing was lost. But the slowest write took 2
 **It has now been run again,** [at the full size and on twelve dense nodes](../where-the-time-goes.md). Copies return sooner, but the limits were not back after 150 s in any run.
 
 **Six more causes** were [found in those runs and removed](../power-cut.md). The last of them starved the nodes that clients have as seeds.
+With those gone, [the full size](../where-the-time-goes.md#the-full-size-again) had under 5% of its writes late after 145 s, but was not within the limits after 190.

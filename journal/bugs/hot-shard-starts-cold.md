@@ -29,3 +29,4 @@ Caches and clients answered slowness with more work. [That is mended](../feeding
 **Test.** `TestTheFirstReadsOfNewCachesKeepTheirLimit` shows what is left every time. `TestSlowMembersGetNoMoreWorkThanQuickOnes` has the collapse, and `scripts/turning-hot.sh` reports the times.
 
 **What is left.** Reads wait until the members have sent one copy of the shard, which takes busy ones 2 to 6 s, and `bench` loses reads meanwhile. [A split, ten epochs and a crowd of small readers](../feeding-caches.md#what-stands-in-the-way) take longer.
+At [the full size](../where-the-time-goes.md#the-full-size-again), all reads were served after 20 to 30 s.
