@@ -20,3 +20,7 @@ So it is not new, and the peak rises with starvation. No try passed the budget.
 That is not built, and the test is unchanged.
 
 **Seen once more.** In [the rehearsal on 20 nodes](../full-size.md#the-load), one node's resident memory passed its budget of 3 GiB by 7%. That had [another cause](../memory.md#what-the-runtime-does-not-see).
+
+**Less garbage.** The peak comes from the crowd that asks for replies of 1 MiB and reads none. When the port refused such a reply, its two buffers
+were dropped. They now go back to the stock, and the test takes about 40 collections in place of 90. In twelve runs each, side by side on four cores with
+14 busy loops, the peaks were 231 to 251 MiB before and 218 to 230 MiB after. The limit is still soft.
