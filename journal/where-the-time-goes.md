@@ -166,7 +166,7 @@ Three starved load machines were replaced after the preload, and five machines s
 | Phase | Took | Limit | Half, 90% and the last of the machines | Computing, sending, disk, stolen, idle | Why the last were last |
 |---|--:|--:|---|---|---|
 | Making a key of 16,384 slices | 828 s | Not counted | One machine of 8 cores | | |
-| Preloading, on `23c668df` | 910 s | 110 s | 794, 847, 913 s | 29, 28, 2, 11, 30% in the first 600 s | Three load machines lost a third of their time. The others took about 630 to 720 s |
+| Preloading, on `23c668df` | 910 s | 110 s | 794, 847, 913 s | 29, 28, 2, 11, 30% in the first 600 s | Three load machines lost a third of their time. The others took 535 to 719 s |
 | A start with no load: every shard has a quorum | 45 s | 15 s | | | |
 | An epoch at 226,800 offered: the last batch is closed | | | 574, 438, 54 ms before the seal | 20, 23, 1, 9, 47% | |
 | It is durable | | | 569, 433, 51 ms before | | |
