@@ -11,7 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
-// This file checks the hand-over of a registry to a new root log. docs/recovery.md has the rules.
+// This file checks the hand-over of a registry to a new root log. docs/protocol.md has the rules.
 
 const (
 	appointmentMagic = "shardroot appointment 1\n"

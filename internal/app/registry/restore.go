@@ -28,7 +28,7 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file makes the folders of a registry that goes on from its backup, under the same key. docs/recovery.md has the rules.
+// This file makes the folders of a registry that goes on from its backup, under the same key. docs/protocol.md has the rules.
 
 const (
 	restoringName = "restore"

@@ -2,7 +2,7 @@
 //
 // A [Run] is the objects of one volume. Its first epoch has every record, and each later one what has changed.
 // Nothing lists the objects: a run is whatever its folder has, and any epoch may be there more than once.
-// The names only show damage. Whoever uses an epoch checks it against its signed root. See docs/buckets.md.
+// The names only show damage. Whoever uses an epoch checks it against its signed root. See docs/formats.md.
 package objects
 
 import (

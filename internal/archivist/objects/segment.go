@@ -13,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// This file is the format of segments and parts. docs/buckets.md describes it.
+// This file is the format of segments and parts. docs/formats.md describes it.
 
 const (
 	segmentMagic, partMagic = "shardroot segment 1\n", "shardroot blobs 1\n"
