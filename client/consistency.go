@@ -19,8 +19,9 @@ func (c *Client) Consistency(ctx context.Context, oldSize, newSize uint64) (proo
 		return nil, fmt.Errorf("no proof leads from a root log of size %d to one of size %d", oldSize, newSize)
 	}
 	var ends [2]verify.Checkpoint
+	var patience asking.Patience
 	for i, size := range []uint64{oldSize, newSize} {
-		r := read{client: c, epoch: httpwire.Some(size - 1)}
+		r := read{client: c, epoch: httpwire.Some(size - 1), patience: &patience}
 		s, err := r.signedRoot(ctx)
 		if err != nil {
 			return nil, err
@@ -28,7 +29,7 @@ func (c *Client) Consistency(ctx context.Context, oldSize, newSize uint64) (proo
 		ends[i] = endingWith(s)
 	}
 	err = asking.Ask[httpwire.Consistency]{
-		Pace: c.asker.RootPace, Sealed: true,
+		Pace: c.asker.RootPace, Sealed: true, Patience: &patience,
 		Nodes: func(int) []*remote.Node { return c.router.AnyNodes() },
 		Fetch: func(ctx context.Context, n *remote.Node) (*httpwire.Consistency, error) {
 			return remote.FetchBinary[httpwire.Consistency](ctx, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)

@@ -156,7 +156,7 @@ func (g *manyRead) prove(ctx context.Context, indexes []int, turns int64) error 
 		if err != nil {
 			return remote.BadProof(n, err)
 		}
-		if !g.partial {
+		if g.patience.Renew(); !g.partial {
 			g.start(ctx, rest)
 		}
 		return nil
@@ -164,11 +164,14 @@ func (g *manyRead) prove(ctx context.Context, indexes []int, turns int64) error 
 	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Parts, error) {
 		return remote.FetchBinary[httpwire.Parts](ctx, n, httpwire.PathKeys, q, body)
 	}
+	began := remote.Now() - g.patience.Spent()
 	err := a.Run(ctx, c.asker)
 	if remote.CodeOf(err) == httpwire.Overloaded && turns < maxPartRequests && len(indexes) < len(g.Keys) {
 		// The load may be this call's own, so the request is put again with none beside it.
-		g.group.Go(func() error { return g.prove(ctx, indexes, maxPartRequests) })
-		return nil
+		if g.patience.SpendSince(began); g.patience.Spent() < c.options.ReadTimeout {
+			g.group.Go(func() error { return g.prove(ctx, indexes, maxPartRequests) })
+			return nil
+		}
 	}
 	if errors.Is(err, asking.ErrChoked) && len(indexes) > 1 {
 		routing.Raise(&g.cuts, cuts+1)

@@ -1,34 +1,43 @@
 package client_test
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
-// A slow machine only takes longer, so the bug shows there too.
-func TestGetManyThatGetsNoProofEndsWithinTheReadTimeout(t *testing.T) {
+// Each request takes over half the timeout, so a call that needs a root first must not live to see its
+// proof. A slow machine only makes the proof later.
+func TestTheWaitForARootCountsTowardTheReadTimeout(t *testing.T) {
 	t.Parallel()
-	const timeout, rootTime = 4 * time.Second, time.Second
-	f := newFake(t, map[string]string{"a": "1", "b": "2"})
-	f.setAll(faults{stall: httpwire.PathKeys, intercept: func(r *http.Request) *httpwire.Error {
-		if r.URL.Path == httpwire.PathRoot {
-			time.Sleep(rootTime)
-		}
-		return nil
-	}})
-	c, began := f.client(client.Options{ReadTimeout: timeout}), time.Now()
-	if _, err := c.GetMany(t.Context(), [][]byte{[]byte("a"), []byte("b")}); err == nil {
-		t.Fatal("keys that no node answers for were proven")
+	const timeout = time.Second
+	keys := [][]byte{[]byte("a"), []byte("b")}
+	for name, call := range map[string]func(context.Context, *client.Client) (any, error){
+		"GetMany": func(ctx context.Context, c *client.Client) (any, error) {
+			return c.GetMany(ctx, keys, client.AtEpoch(1))
+		},
+		"Watch": func(ctx context.Context, c *client.Client) (any, error) {
+			return c.Watch(ctx, client.WatchOptions{}, client.AtEpoch(1))
+		},
+		"Consistency": func(ctx context.Context, c *client.Client) (any, error) { return c.Consistency(ctx, 2, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, map[string]string{"a": "1", "b": "2"})
+			f.setAll(faults{intercept: func(r *http.Request) *httpwire.Error {
+				if r.URL.Path != httpwire.PathMap {
+					time.Sleep(timeout * 3 / 4)
+				}
+				return nil
+			}})
+			if _, err := call(t.Context(), f.client(client.Options{ReadTimeout: timeout})); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("got %v, want the timeout's error", err)
+			}
+		})
 	}
-	var shown error
-	if took := time.Since(began); took > timeout+rootTime/2 {
-		shown = fmt.Errorf("it failed after %v, with a timeout of %v", took, timeout)
-	}
-	known.Bug(t, "many-keys-outlast-the-read-timeout", shown)
 }

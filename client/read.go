@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
@@ -89,8 +88,9 @@ type read struct {
 	onSegment    func(*Segment)
 	// conflicting says that two options name different epochs or roots.
 	conflicting bool
-	// spent is the time that went on getting a map and a root. The read's first ask has that much less.
-	spent atomic.Int64
+	// patience is own, unless the read is a step of a larger call.
+	patience *asking.Patience
+	own      asking.Patience
 }
 
 func (r *read) name(epoch uint64, root *verify.Root) {
@@ -100,6 +100,7 @@ func (r *read) name(epoch uint64, root *verify.Root) {
 
 func (c *Client) newRead(options []ReadOption) (*read, error) {
 	r := &read{client: c, began: remote.Now()}
+	r.patience = &r.own
 	for _, option := range options {
 		option(r)
 	}
@@ -138,8 +139,7 @@ func (r *read) ready(ctx context.Context) error {
 	if r.isReady() {
 		return nil
 	}
-	began := remote.Now()
-	defer func() { r.spent.Store(int64(remote.Now() - began)) }()
+	defer r.patience.SpendSince(remote.Now() - r.patience.Spent())
 	return r.client.ready(ctx, !r.epoch.Set)
 }
 
@@ -201,7 +201,7 @@ func newAsk[T any, P remote.Walker[T]](r *read, p *asking.Pace, path string, q *
 		},
 		// Behind a front, all attempts of a round may reach one node that is cut off.
 		Sealed:    max(q.Epoch.N, q.MinEpoch) <= known || r.client.asker.BehindFront(),
-		Blameless: r.root != nil, OfShard: true, OfWatch: r.ofWatch, Spent: time.Duration(r.spent.Swap(0)),
+		Blameless: r.root != nil, OfShard: true, OfWatch: r.ofWatch, Patience: r.patience,
 	}
 }
 

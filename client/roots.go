@@ -271,7 +271,7 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 			at, err = r.basis(ctx, n, &answer.Head)
 			return err
 		})
-	if waits {
+	if a.Prepares = true; waits {
 		a.Pace, a.Blameless = c.asker.SlowPace, true
 		// Whoever follows the roots should see those of many nodes.
 		a.Nodes = func(int) []*remote.Node { return c.router.AnyNodes() }

@@ -89,7 +89,7 @@ func (r *read) getFirst(ctx context.Context, key []byte) (*Answer, error) {
 			}
 		}
 	}
-	r.spent.Store(int64(remote.Now() - began))
+	r.patience.SpendSince(began - r.patience.Spent())
 	a, answer := r.keyAsk(key, false)
 	fetch, byMap, least := a.Fetch, a.Nodes, r.minEpoch
 	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Answer, error) {

@@ -83,7 +83,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOp
 		return nil, err
 	}
 	if state.Signed = at.Signed; !options.RootsOnly {
-		if state.pages, err = c.firstPages(ctx, spans, at.Epoch); err != nil {
+		if state.pages, err = c.firstPages(ctx, spans, at.Epoch, r.patience); err != nil {
 			return nil, err
 		}
 	}

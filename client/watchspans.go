@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -118,14 +119,15 @@ func (s *WatchState) isSparse(leap bool) bool {
 }
 
 // firstPages proves the keys and value hashes of spans.
-func (c *Client) firstPages(ctx context.Context, spans []verify.Span, epoch uint64) ([]watchedPage, error) {
+func (c *Client) firstPages(ctx context.Context, spans []verify.Span, epoch uint64, patience *asking.Patience) ([]watchedPage, error) {
+	when := func(r *read) { r.name(epoch, nil); r.patience = patience }
 	proven := make([]verify.Range, len(spans))
 	if len(spans) > 1 {
 		asked := make([]httpwire.HeldSpan, len(spans))
 		for i := range spans {
 			asked[i].Span = spans[i]
 		}
-		_, ranges, err := c.proveSpans(ctx, AtEpoch(epoch), asked, make([][]verify.Record, len(spans)), true)
+		_, ranges, err := c.proveSpans(ctx, when, asked, make([][]verify.Record, len(spans)), true)
 		if err == nil {
 			proven = ranges
 		} else if !hasSlowerWay(ctx, err) {
@@ -138,7 +140,7 @@ func (c *Client) firstPages(ctx context.Context, spans []verify.Span, epoch uint
 			pages = appendPages(pages, &proven[i])
 			continue
 		}
-		for segment, err := range c.Range(ctx, verify.Question{Start: span.Start, End: span.End, KeysOnly: true}, AtEpoch(epoch), WithVersions()) {
+		for segment, err := range c.Range(ctx, verify.Question{Start: span.Start, End: span.End, KeysOnly: true}, when, WithVersions()) {
 			if err != nil {
 				return nil, err
 			}

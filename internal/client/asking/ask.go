@@ -18,6 +18,9 @@ const (
 	busyPatience = 3 * time.Second
 	// A timer that is later than stopLateness shows that the process was stopped.
 	stopLateness = time.Second
+	// No timer is set for sooner. One that is due at once is fired by the goroutine that waits for it. On a fake
+	// clock, Go 1.26 gives all of those one state in the race detector, which crashes if two run together.
+	soonest = time.Nanosecond
 
 	// FirstPause is the pause after a read's first round. Each later one is twice as long.
 	FirstPause = 50 * time.Millisecond
@@ -72,7 +75,10 @@ type Ask[T any] struct {
 	sparing bool
 	// resumed says that the ask is being run again, since the process was stopped.
 	resumed bool
-	// Spent is how much of the read's time had passed before the ask began.
+	// Patience, unless nil, is that of the call. An answer renews it, unless the ask only Prepares the call's questions.
+	Patience *Patience
+	Prepares bool
+	// Spent is how much of the read's time had passed before the ask began, apart from what Patience has counted.
 	Spent time.Duration
 }
 
@@ -123,7 +129,7 @@ func (a Ask[T]) Run(ctx context.Context, k *Asker) error {
 	if k.Lifetime.Err() != nil {
 		return remote.ErrClosed
 	}
-	if !a.Background {
+	if a.Spent += a.Patience.Spent(); !a.Background {
 		k.Retries.Offer(1, remote.Now())
 	}
 	if a.Pace == k.BulkPace || a.Pace == k.RangePace { // Even a short range may have large values.
@@ -182,10 +188,10 @@ func orEnded(ctx context.Context, err error) error {
 
 // await takes replies and asks further nodes, until an answer is accepted or it gives up.
 func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
-	timer := time.NewTimer(wait)
+	timer := time.NewTimer(max(wait, soonest))
 	defer timer.Stop()
 	defer s.withdraw()
-	for ; ; timer.Reset(wait) {
+	for ; ; timer.Reset(max(wait, soonest)) {
 		var r remote.Reply[T]
 		due := remote.Now() + wait
 		select {
@@ -200,6 +206,7 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 		}
 		switch {
 		case r.From != nil && s.receive(ctx, r):
+			s.account()
 			return nil
 		case ctx.Err() != nil:
 			return s.giveUp(ctx)

@@ -78,7 +78,7 @@ func (a Ask[T]) runBulk(ctx context.Context, k *Asker) error {
 			return err
 		}
 		s.shunWaiting()
-		if permit.width == 1 {
+		if a.Patience.Renew(); permit.width == 1 {
 			lone++
 		}
 		if a.Spent = 0; a.Only != nil || tries == maxChokes || lone == maxLoneChokes {

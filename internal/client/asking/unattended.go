@@ -35,7 +35,7 @@ func (k *Asker) Enter(ctx context.Context, subject *Subject, begin func(Permit, 
 // Launch is Run that returns at once, and later calls done.
 // That ctx has ended may be noticed only at the time for a hedge.
 func (a Ask[T]) Launch(ctx context.Context, k *Asker, permit Permit, quick func(*T) bool, done func(error)) {
-	a.Spent += permit.spent
+	a.Spent += a.Patience.Spent() + permit.spent
 	u := &unattended[T]{asking: asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent}, ctx: ctx, permit: permit, quick: quick, done: done}
 	u.deliver, u.patient = u.onReply, true
 	u.mu.Lock()
