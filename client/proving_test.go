@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -248,6 +249,33 @@ func TestThousandsOfRefusalsAreProvenInAFewRequests(t *testing.T) {
 	}
 	if asked := f.nodes[0].count(httpwire.PathOutcomes); asked > 10 {
 		t.Errorf("the primary got %d inquiries", asked)
+	}
+}
+
+// After a power cut a client has open writes in every shard. Asking shard by shard then kept some open for seven minutes.
+func TestWhatOneNodeLeavesOpenIsAskedOfTheNextTogether(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	fences, writes := []string{}, []client.Write{{Key: []byte("z")}}
+	for i := range 300 {
+		fences = append(fences, fmt.Sprintf("a%03d", i))
+		writes = append(writes, client.Write{Key: []byte(fences[i])})
+	}
+	f.place([]wire.Peer{wire.Node(1), wire.Node(2), wire.Node(3)}, fences...)
+	partly := script(answer(wire.Refused, wire.NoQuorum))
+	partly.lacksLowIDs = true
+	f.nodes[0].set(partly)
+	for _, got := range must(f.client(client.Options{WritePatience: -1, MaxCreditWait: time.Hour}).Write(t.Context(), writes...)) {
+		if got.Outcome != client.Refused || got.Reason != client.NoQuorum {
+			t.Fatalf("got %+v, want refused for no quorum", got)
+		}
+	}
+	asked := 0
+	for _, n := range f.nodes {
+		asked += n.count(httpwire.PathOutcomes)
+	}
+	if asked > len(writes)/5 {
+		t.Errorf("%d shards took %d inquiries", len(fences), asked)
 	}
 }
 

@@ -1,7 +1,6 @@
 package outcomes
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +16,8 @@ const (
 	minLookGap, maxLookGap = 25 * time.Millisecond, 250 * time.Millisecond
 	// A case whose outcome could be proven is asked for in each epoch of provingTime.
 	provingTime = 10 * time.Second
+	// None is asked for longer than lastProvingTime after its request id has ended.
+	lastProvingTime = 3 * provingTime
 )
 
 // A Case is a write or a transaction that is signed no more, and whose outcome is not known.
@@ -33,11 +34,12 @@ type Case[T any] struct {
 	// Lapsed is set at the end if it can no longer be applied, even if nothing shows whether it was.
 	Lapsed bool
 
-	until       uint64 // the last beat by which it can be judged
-	asked       Date   // when it last was, unless never is set
-	never, busy bool
-	provableAt  time.Duration // or zero
-	givenUp     bool
+	until                   uint64 // the last beat by which it can be judged
+	asked                   Date   // when it last fell due, unless never is set
+	never                   bool
+	busy                    int           // its items that wait for a request, or are in one
+	provableAt, forgottenAt time.Duration // or zero
+	givenUp                 bool
 }
 
 // Verdict returns what is proven of the whole.
@@ -55,8 +57,9 @@ type Inquirer[T any] struct {
 
 	mu      sync.Mutex
 	cases   []*Case[T]
-	changed chan struct{} // nil unless the goroutine runs
-	turns   chan struct{} // holds one for each request under way
+	waiting map[destination][]item[T] // each has a goroutine
+	changed chan struct{}             // nil unless the goroutine runs
+	turns   chan struct{}             // holds one for each request under way
 }
 
 // Add takes over some cases.
@@ -67,7 +70,7 @@ func (q *Inquirer[T]) Add(cases ...*Case[T]) {
 		c.until, c.never = c.Request.Deadline, true
 	}
 	if q.cases = append(q.cases, cases...); q.turns == nil {
-		q.turns = make(chan struct{}, maxInquiries)
+		q.turns, q.waiting = make(chan struct{}, maxInquiries), map[destination][]item[T]{}
 	}
 	if q.changed == nil && len(cases) > 0 {
 		q.changed = make(chan struct{}, 1)
@@ -91,8 +94,6 @@ func (q *Inquirer[T]) wake() {
 }
 
 func (q *Inquirer[T]) run(changed <-chan struct{}) {
-	ctx, cancel := context.WithCancel(q.Statements.Asker.Lifetime)
-	defer cancel()
 	for {
 		date, began := q.Statements.Date(), remote.Now()
 		due, ended, waiting, last := q.look(date)
@@ -103,10 +104,7 @@ func (q *Inquirer[T]) run(changed <-chan struct{}) {
 		if last {
 			return
 		}
-		if len(due) > 0 {
-			go q.inquire(ctx, due, date)
-		}
-		if waiting {
+		if q.enqueue(due); waiting {
 			q.Statements.Follow()
 		}
 		time.Sleep(max(minLookGap, 4*took))
@@ -117,14 +115,20 @@ func (q *Inquirer[T]) run(changed <-chan struct{}) {
 	}
 }
 
-// look takes out the cases that have ended, and returns those that are to be asked for now.
-func (q *Inquirer[T]) look(date Date) (due, ended []*Case[T], waiting, last bool) {
+// look takes out the cases that have ended, and returns the items that are to be asked for now.
+func (q *Inquirer[T]) look(date Date) (due []item[T], ended []*Case[T], waiting, last bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	at := remote.Now()
 	q.cases = slices.DeleteFunc(q.cases, func(c *Case[T]) bool {
 		if date.Forgets(c.Request.IDEpoch) || date.IsFarBefore(c.Request.IDEpoch) {
 			c.until = min(c.until, date.Beat)
 		}
+		// However the requests fare, a case ends.
+		if c.forgottenAt == 0 && date.Forgets(c.Request.IDEpoch) {
+			c.forgottenAt = at
+		}
+		c.givenUp = c.givenUp || c.forgottenAt != 0 && at-c.forgottenAt > lastProvingTime
 		switch {
 		case c.givenUp || c.Verdict().Final() || q.Abandoned(c.Owner):
 			// A request may still be under way, so the owner gets a copy.
@@ -132,9 +136,12 @@ func (q *Inquirer[T]) look(date Date) (due, ended []*Case[T], waiting, last bool
 			own.Verdicts, own.Lapsed = slices.Clone(c.Verdicts), c.Request.Deadline != 0 && date.Closes(c.until)
 			ended, c.givenUp = append(ended, &own), true
 			return true
-		case c.busy:
+		case c.busy > 0:
 		case c.isDue(date):
-			due, c.busy = append(due, c), true
+			c.asked, c.never, c.busy = date, false, len(c.Keys)
+			for key := range c.Keys {
+				due = append(due, item[T]{of: c, key: key})
+			}
 		default:
 			waiting = true
 		}
@@ -161,17 +168,17 @@ func (c *Case[T]) isDue(date Date) bool {
 	return c.Likely && (c.never || date.Beat >= c.asked.Beat+date.Span()/2)
 }
 
-// conclude takes the end of the requests for some cases, which were due at a date.
-func (q *Inquirer[T]) conclude(cases []*Case[T], date Date) {
-	stopped, at := !date.Fresh && !q.Statements.Date().Fresh, remote.Now()
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, c := range cases {
-		if c.asked, c.never, c.busy = date, false, false; c.provableAt == 0 && c.isProvable(date) {
-			c.provableAt = at
-		}
-		c.givenUp = c.givenUp || stopped || c.Request.Deadline == 0 ||
-			c.provableAt != 0 && (at-c.provableAt > provingTime || date.Forgets(c.Request.IDEpoch))
+// putOff ends the requests for an item until its case is due again. The caller holds mu.
+func (q *Inquirer[T]) putOff(i item[T]) {
+	c := i.of
+	if c.busy--; c.busy > 0 {
+		return
 	}
+	stopped, at := !c.asked.Fresh && !q.Statements.Date().Fresh, remote.Now()
+	if c.provableAt == 0 && c.isProvable(c.asked) {
+		c.provableAt = at
+	}
+	c.givenUp = c.givenUp || stopped || c.Request.Deadline == 0 ||
+		c.provableAt != 0 && (at-c.provableAt > provingTime || c.asked.Forgets(c.Request.IDEpoch))
 	q.wake()
 }
