@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,8 @@ const (
 	flushInterval = 200 * time.Millisecond
 	// One stand-in in mapShare is asked for the whole shard map, as by a client.
 	mapShare = 30
+	// One stand-in in leavingShare comes and goes.
+	leavingShare = 10
 	// standInPeers is how many others each tells of a silent sealer.
 	standInPeers = 2
 )
@@ -36,6 +39,8 @@ const (
 	startCommand = "start"
 	foundCommand = "found" // start with an empty disk
 	mapCommand   = "map"
+	// The stand-ins that come and go stop without a word, and start again with a new boot.
+	leaveCommand, returnCommand = "leave", "return"
 )
 
 // An event is a line of a crowd's output: notices of one epoch, or the end of a command.
@@ -45,7 +50,7 @@ type event struct {
 	Epoch    uint64
 	SealedAt time.Time
 	DelaysMs []int // from the proposal to each notice
-	Cuts     int
+	Cuts     int   // the shards with a cut in this epoch or the last
 }
 
 // A crowd is the stand-ins of one process.
@@ -55,6 +60,8 @@ type crowd struct {
 	began    time.Time
 	states   [][stateCount]wire.Commitment // by shard number
 	all      []*standIn
+	away     atomic.Bool
+	returns  atomic.Uint64
 
 	eventsMu sync.Mutex
 	events   map[uint64]*event
@@ -62,8 +69,16 @@ type crowd struct {
 
 // bootOf lets a stand-in tell a live primary from a dead one without any pulses.
 func (c *crowd) bootOf(p wire.Peer) wire.Boot {
-	return wire.Boot(rand.NewPCG(uint64(c.run), uint64(p)).Uint64() | 1)
+	run := uint64(c.run)
+	if comesAndGoes(p) {
+		run += c.returns.Load() << 32
+	}
+	return wire.Boot(rand.NewPCG(run, uint64(p)).Uint64() | 1)
 }
+
+func comesAndGoes(p wire.Peer) bool { return rand.NewPCG(0, uint64(p)).Uint64()%leavingShare == 0 }
+
+func (c *crowd) isAway(p wire.Peer) bool { return c.away.Load() && comesAndGoes(p) }
 
 func (c *crowd) tally(epoch uint64, sealedAt time.Time, delay time.Duration, cuts int) {
 	c.eventsMu.Lock()
@@ -147,8 +162,17 @@ func runCrowd(ctx context.Context, dir string, part, parts, run int) error {
 	commands := bufio.NewScanner(os.Stdin)
 	for commands.Scan() {
 		var all sync.WaitGroup
+		if c.away.Store(commands.Text() == leaveCommand); commands.Text() == returnCommand {
+			c.returns.Add(1)
+		}
 		for i, n := range c.all {
 			switch command := commands.Text(); {
+			case command == leaveCommand:
+				n.step(func(now time.Duration) { n.complainAt = now })
+			case command == returnCommand:
+				if comesAndGoes(n.id) {
+					n.reboot()
+				}
 			case command != mapCommand:
 				all.Go(func() { n.start(ctx, command == foundCommand) })
 			case i%mapShare == 0:

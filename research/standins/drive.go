@@ -26,7 +26,7 @@ const (
 	pauseTime    = 8 * time.Second
 	patience     = 150 * time.Second
 	pollInterval = 100 * time.Millisecond
-	// Sealing counts as whole once wholeEpochs in a row reach every node with every shard's cut.
+	// Sealing counts as whole once wholeEpochs in a row reach every node and nearly every shard has a cut.
 	wholeEpochs = 2
 )
 
@@ -40,6 +40,7 @@ type driver struct {
 	crowds   []*exec.Cmd
 	inputs   []io.Writer
 	done     chan struct{}
+	away     bool // some stand-ins are
 
 	mu     sync.Mutex
 	epochs []*event // ascending
@@ -55,6 +56,8 @@ func drive(ctx context.Context, spec *registry.Spec) (err error) {
 	actions := map[string]func() error{
 		"steady":  func() error { time.Sleep(steadyTime); return nil },
 		"map":     func() error { return d.tell(mapCommand) },
+		"leave":   func() error { d.away = true; return d.tell(leaveCommand) },
+		"return":  func() error { d.away = false; return d.tell(returnCommand) },
 		"kill":    d.killLeader,
 		"pause":   d.pauseFollower,
 		"restart": func() error { return errors.Join(d.startSealers(), d.tell(startCommand)) },
@@ -217,7 +220,10 @@ func (d *driver) pauseFollower() error {
 }
 
 func (d *driver) whole(e *event) bool {
-	return len(e.DelaysMs) == nodesOf(d.spec) && e.Cuts == d.spec.Shards
+	if d.away { // 3% of the shards then lack two members.
+		return e.Cuts >= d.spec.Shards*96/100
+	}
+	return len(e.DelaysMs) == nodesOf(d.spec) && e.Cuts >= d.spec.Shards*99/100
 }
 
 // awaitWhole waits until sealing is whole in epochs after a given time.

@@ -1,6 +1,6 @@
 // Standins runs five real sealers against a crowd of stand-in nodes, over TLS on
 // loopback, and prints how they fare through starts, failovers and fetches. The
-// stand-ins send valid attestations for every shard, once an epoch.
+// stand-ins send valid attestations for every shard, once a second, at the times of light nodes.
 //
 //	go build -o shardroot ../../cmd/shardroot
 //	go run . -dir /tmp/crowd -nodes 30000
@@ -23,25 +23,26 @@ import (
 
 const (
 	sealerCount     = 5
-	nodesPerMachine = 3
+	nodesPerMachine = 100
 	// crowdSize keeps a process of stand-ins below 20,000 open files.
 	crowdSize = 1500
 )
 
 var (
-	dir     = flag.String("dir", "", "the registry's `folder`")
-	binary  = flag.String("binary", "./shardroot", "the program that runs the sealers")
-	nodes   = flag.Int("nodes", 3000, "stand-in nodes, for a new registry")
-	shards  = flag.Int("shards", 8192, "shards, for a new registry")
-	slots   = flag.Int("slots", 16, "slots of each shard, for a new registry; a slice must fit one piece")
-	port    = flag.Int("port", 7400, "the sealers' first port, for a new registry")
-	cores   = flag.Int("cores", 4, "cores for each sealer")
-	profile = flag.Int("pprof-port", 0, "serve the sealers' profiles from this port up")
-	steps   = flag.String("steps", "found,steady,map,kill,pause,restart", "what to do, beginning with found or restart")
-	pauseAt = flag.Int("pause-at", 80, "the `percent` of an epoch at which a sealer is paused; attestations come at 86")
-	verbose = flag.Bool("v", false, "print every epoch")
-	part    = flag.Int("part", -1, "internal: run this part of the stand-ins")
-	run     = flag.Int("run", 0, "internal: names the stand-ins' boots")
+	dir      = flag.String("dir", "", "the registry's `folder`")
+	binary   = flag.String("binary", "./shardroot", "the program that runs the sealers")
+	nodes    = flag.Int("nodes", 3000, "stand-in nodes, for a new registry")
+	shards   = flag.Int("shards", 8192, "shards, for a new registry")
+	slots    = flag.Int("slots", 16, "slots of each shard, for a new registry; a slice must fit one piece")
+	port     = flag.Int("port", 7400, "the sealers' first port, for a new registry")
+	cores    = flag.Int("cores", 4, "cores for each sealer")
+	profile  = flag.Int("pprof-port", 0, "serve the sealers' profiles from this port up")
+	steps    = flag.String("steps", "found,steady,map,leave,return,kill,pause,restart", "what to do, beginning with found or restart")
+	pauseAt  = flag.Int("pause-at", 80, "the `percent` of an epoch at which a sealer is paused")
+	profiles = flag.String("profiles", "", "with -pprof-port, keep the leader's profile of each step in this `folder`")
+	verbose  = flag.Bool("v", false, "print every epoch")
+	part     = flag.Int("part", -1, "internal: run this part of the stand-ins")
+	run      = flag.Int("run", 0, "internal: names the stand-ins' boots")
 )
 
 func fatal(err error) {

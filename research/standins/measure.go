@@ -3,7 +3,10 @@ package main
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,9 +57,24 @@ func (d *driver) crowdSeconds() (seconds float64) {
 	return seconds
 }
 
+// keepProfile writes a sealer's profile of the next seconds to a file, unless the sealer ends meanwhile.
+func keepProfile(port int, file string) {
+	response, err := http.Get(fmt.Sprintf("http://127.0.0.1:%d/debug/pprof/profile?seconds=6", port))
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	if data, err := io.ReadAll(response.Body); err == nil {
+		_ = os.WriteFile(file, data, 0o600)
+	}
+}
+
 // measure runs a step, waits for sealing to be whole, and prints the epochs and the sealers' costs.
 func (d *driver) measure(name string, step func() error) error {
 	before, crowdsBefore, began := d.survey(), d.crowdSeconds(), time.Now()
+	if leader := slices.IndexFunc(before, reading.leads); leader >= 0 && *profiles != "" {
+		go keepProfile(*profile+leader, filepath.Join(*profiles, name+".pb"))
+	}
 	err := step()
 	took := time.Since(began)
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -26,16 +27,18 @@ import (
 const (
 	complaintInterval = 250 * time.Millisecond
 	retryInterval     = 300 * time.Millisecond
-	roundPercent      = 86 // of an epoch, when its batches are attested
+	// Its batches are attested between these parts of the gap after a seal, and it takes its notice within noticePercent.
+	firstPercent, lastPercent, noticePercent = 25, 97, 35
 )
 
 // A standIn has a real node's certificate, transport and link to its home, and
-// no records or peers. Each of its shards closes a batch in every regular epoch.
+// no records or peers. Each of its shards closes a batch after every seal.
 type standIn struct {
 	*crowd
-	id  wire.Peer
-	net *transport.Transport
-	key *keyshare.Fetcher
+	id       wire.Peer
+	settings wire.Settings
+	net      *transport.Transport
+	key      *keyshare.Fetcher
 
 	mu       sync.Mutex
 	timer    *time.Timer
@@ -46,7 +49,7 @@ type standIn struct {
 	shards   []wire.ShardState
 	register wire.Register // a stand-in is a keeper with no disk
 
-	// A batch has the number of the epoch that follows the last regular seal, so that all
+	// A batch has the number of the epoch that follows the last seal, so that all
 	// members agree on it. head is the newest, and next is closed at roundAt.
 	head, next uint64
 	roundAt    time.Duration
@@ -64,7 +67,7 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 	if err != nil {
 		return nil, err
 	}
-	n := &standIn{crowd: c, id: p.Self.ID, epoch: wire.NoEpoch, roundAt: never, link: home.New(p.Self.ID, c.bootOf(p.Self.ID), p.Settings)}
+	n := &standIn{crowd: c, id: p.Self.ID, settings: p.Settings, epoch: wire.NoEpoch, roundAt: never, link: home.New(p.Self.ID, c.bootOf(p.Self.ID), p.Settings)}
 	n.net = transport.New(ctx, transport.Config{Credential: credential, Handler: n, Log: slog.New(slog.DiscardHandler)})
 	n.key = keyshare.NewFetcher(n.id, n.net.Call, slog.New(slog.DiscardHandler))
 	n.net.Learn(p.Settings.Sealers)
@@ -92,11 +95,24 @@ func (n *standIn) start(ctx context.Context, empty bool) {
 	n.timer = time.AfterFunc(0, func() { n.step(func(time.Duration) {}) })
 }
 
+// reboot has n begin again with another boot. It keeps its connections, whose handshakes are thus not measured.
+func (n *standIn) reboot() {
+	n.step(func(time.Duration) {
+		n.link, n.epoch, n.shards, n.report = home.New(n.id, n.bootOf(n.id), n.settings), wire.NoEpoch, nil, wire.Report{}
+	})
+}
+
+// placeOf returns where a node's times lie among all nodes', from 0 to 1.
+func placeOf(p wire.Peer) float64 {
+	_, place := math.Modf(float64(p.Number()) * math.Phi)
+	return place
+}
+
 // step handles an event, does what is due, and sleeps until more is.
 func (n *standIn) step(event func(now time.Duration)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.timer == nil {
+	if n.timer == nil || n.isAway(n.id) {
 		return
 	}
 	now := time.Since(n.began)
@@ -129,7 +145,9 @@ func (n *standIn) step(event func(now time.Duration)) {
 
 const never = time.Duration(1 << 62)
 
-func (n *standIn) led(s *wire.ShardState) bool { return s.PrimaryBoot == n.bootOf(s.Primary) }
+func (n *standIn) led(s *wire.ShardState) bool {
+	return s.PrimaryBoot == n.bootOf(s.Primary) && !n.isAway(s.Primary)
+}
 
 func (n *standIn) attest() {
 	for i := range n.shards {
@@ -153,7 +171,7 @@ func (n *standIn) complain(now time.Duration) {
 	n.complainAt, n.report.Complaints = never, nil
 	for i := range n.shards {
 		if s := &n.shards[i]; !n.led(s) {
-			n.report.Complaints = append(n.report.Complaints, wire.Complaint{Shard: s.Shard, Generation: s.Generation, Able: !n.keyless, Holds: s.Cut})
+			n.report.Complaints = append(n.report.Complaints, wire.Complaint{Shard: s.Shard, Generation: s.Generation, Gone: true, Able: !n.keyless, Holds: s.Cut})
 			n.complainAt = now + complaintInterval
 		}
 	}
@@ -161,6 +179,16 @@ func (n *standIn) complain(now time.Duration) {
 
 // Receive implements transport.Handler.
 func (n *standIn) Receive(from wire.Peer, m wire.Message, _ int) {
+	notice, ok := m.(*wire.Notice)
+	if !ok {
+		n.receive(from, m, 0)
+		return
+	}
+	wait := time.Duration(placeOf(n.id) * float64(n.settings.SealGap()*noticePercent/100))
+	time.AfterFunc(wait, func() { n.receive(from, notice, wait) })
+}
+
+func (n *standIn) receive(from wire.Peer, m wire.Message, waited time.Duration) {
 	n.step(func(now time.Duration) {
 		if keeper.Step(&n.register, m) {
 			n.net.Send(from, keeper.Answer(n.register, m, n.witness))
@@ -172,7 +200,7 @@ func (n *standIn) Receive(from wire.Peer, m wire.Message, _ int) {
 			}
 		case *wire.Notice:
 			if m.Boot == n.bootOf(n.id) && (n.epoch == wire.NoEpoch || m.Epoch > n.epoch) {
-				n.takeNotice(from, m, now)
+				n.takeNotice(from, m, now, waited)
 			} else if m.Epoch == n.epoch {
 				n.link.Current(from)
 			}
@@ -202,7 +230,7 @@ func (n *standIn) passOn(m *wire.SealerDown) {
 	}
 }
 
-func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) {
+func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now, waited time.Duration) {
 	root, err := verify.ParseSignedRoot(m.SignedRoot)
 	if err != nil {
 		fatal(err)
@@ -212,20 +240,22 @@ func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) 
 	n.epoch, n.witness, n.shards = m.Epoch, m.SignedRoot, n.shards[:0]
 	n.report, n.complainAt = wire.Report{HasHealth: true, Cores: 1}, now
 	if !m.Interim {
-		n.next, n.roundAt = m.Epoch+1, now-min(delay, n.interval*2/5)+n.interval*roundPercent/100
+		n.report.Pace = new(wire.Pace)
+	}
+	if len(m.Shards) > 0 && n.roundAt == never {
+		percent := firstPercent + placeOf(m.Shards[0].Primary)*(lastPercent-firstPercent)
+		n.next, n.roundAt = m.Epoch+1, now-delay+time.Duration(percent*float64(n.settings.SealGap()/100))
 	}
 	cuts := 0
 	for _, s := range m.Shards {
-		if n.shards = append(n.shards, s.ShardState); s.Primary != n.id {
-			continue
-		}
+		n.shards = append(n.shards, s.ShardState)
 		n.report.Loads = append(n.report.Loads, wire.Load{Shard: s.Shard, SlotsUsed: 1, Records: 1, Writes: 1})
-		if s.CutEpoch == m.Epoch {
+		if s.Primary == n.id && s.CutEpoch+1 >= m.Epoch {
 			cuts++
 		}
 	}
 	n.attest()
-	n.tally(m.Epoch, root.Time, delay, cuts)
+	n.tally(m.Epoch, root.Time, delay-waited, cuts)
 	if n.keyless && !n.fetching {
 		n.fetching = true
 		go n.fetchSlices(slices.Clone(n.shards))
