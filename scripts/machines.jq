@@ -27,8 +27,10 @@ def machines(which; $from; $to; $sealed_per_s):
 	def rise(f): map(f) as $counts | [range(1; length) | [$counts[.] - $counts[. - 1], 0] | max] | add;
 	def share(f): map(100 * rise(f) / rise(.ticks) | round) | spread;
 	def per_write(f): sum(rise(f) / rise(.time)) / ([$sealed_per_s, 1] | max) | round;
+	def cores(f): sum(rise(f) / rise(.time) / 100) | tenths;
 	{
-		count: length, busy_percent: share(.busy_ticks), stolen_percent: share(.stolen_ticks), node_percent: share(.node_ticks),
+		count: length, busy_cores: cores(.busy_ticks), node_cores: cores(.node_ticks),
+		busy_percent: share(.busy_ticks), stolen_percent: share(.stolen_ticks), node_percent: share(.node_ticks),
 		read_bytes_per_write: per_write(.read_bytes), written_bytes_per_write: per_write(.written_bytes),
 		sent_bytes_per_write: per_write(.sent_bytes),
 		peak_resident_bytes: (map(.[].resident_bytes) | max), least_free_disk_bytes: (map(.[].free_disk_bytes) | min)

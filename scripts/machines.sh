@@ -11,6 +11,7 @@
 #   fetch URL FOLDER HOST      copies that host's folder, and its share of the key while init makes it.
 #                              With LARGE_DISK, a folder, the stores and the sealers' key are kept there
 #   serve FOLDER [flags]       prints a sample of the machine every 5 s, and logs to standard error
+#   churn FOLDER SPAN AWAY     within SPAN seconds a tenth of its nodes each fall silent for AWAY seconds, and then start again
 #   warnings < LOG             counts the log's warnings and errors by kind
 # On each of N load machines, beside `watch.sh --machine load`:
 #   fetch URL FOLDER           copies client.json, which is the CONFIG below, and the operator's keys
@@ -107,6 +108,16 @@ serve)
 	trap 'kill $(jobs -p) 2>/dev/null' EXIT
 	"$PROGRAM" serve "$folder" "${server_flags[@]}" "${@:2}" >&2 &
 	wait $!
+	;;
+churn)
+	folder=$(realpath "$1") span=$2 away=$3
+	mapfile -t nodes < <(pgrep -f -- " node --dir $folder/node-" | shuf)
+	for pid in "${nodes[@]:0:${#nodes[@]}/10}"; do
+		# Nobody hears of a node that is paused, and serve starts one that is killed.
+		ms=$((SRANDOM % ((span - away) * 1000 + 1)))
+		{ sleep "${ms}e-3" && kill -STOP "$pid" && sleep "$away" && kill -KILL "$pid"; } &
+	done
+	wait
 	;;
 warnings)
 	sed -nE 's/.*level=(WARN|ERROR) msg=("[^"]*"|[^ ]*).*/\1 \2/p; /^(panic|fatal error)/p' | sort | uniq -c | sort -rn

@@ -17,6 +17,8 @@ import (
 const (
 	statsAtOnce  = 128
 	statsTimeout = 5 * time.Second
+	// To ask more than maxSurveyed nodes would put off the run, and be a load of its own.
+	maxSurveyed = 4096
 )
 
 // servers holds the statistics of each node and sealer that answered, by name.
@@ -29,6 +31,8 @@ func (r *runner) survey(ctx context.Context) (servers, error) {
 	layout, err := r.client.Layout(ctx)
 	if err != nil {
 		return nil, err
+	} else if len(layout.Nodes) > maxSurveyed {
+		return servers{}, nil
 	}
 	var (
 		mu    sync.Mutex
