@@ -60,5 +60,5 @@ The archive's own lists, their file and their hand-over are gone. It reports onl
 | Where do addresses come from? | A keeper's unsigned word would let a liar misdirect the archive. A hash in the annex, with the list beside it, would keep them private, and needs a third thing to be stored and fetched | In the annex, with only the address and the key's fingerprint |
 | Is a list just its members? | A list that comes back would have the same annex, and a node stores a statement before showing it only if the annex is new | It has its first epoch too |
 
-**What remains** are the two limits in [the manual](../docs/archives.md#restored-archives). Take three keepers, of which one is silent. `retain` cannot tell a dead one from one that is cut off with a backup and a liar.
+**What remains** are the two limits in [the manual](../docs/threat-model.md#restored-archives). Take three keepers, of which one is silent. `retain` cannot tell a dead one from one that is cut off with a backup and a liar.
 An archive that needed all three would close that, but then dead sealers and one dead node would stop reads.
