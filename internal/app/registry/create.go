@@ -73,7 +73,7 @@ func (f *founding) write(ctx context.Context, progress func(done, total int)) er
 	}); err != nil {
 		return err
 	}
-	for _, step := range []func() error{f.shareOpeningKey, f.dealOpeningKey, f.writeSigners, f.writeAuthority, f.writeSealerDisks, f.finish} {
+	for _, step := range []func() error{f.shareOpeningKey, f.dealOpeningKey, f.dealManifest, f.writeSigners, f.writeAuthority, f.writeSealerDisks, f.finish} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -163,6 +163,26 @@ func (f *founding) dealOpeningKey() error {
 		}
 	}
 	return nil
+}
+
+// From crowdNodes on, the nodes' folders have the manifest. The sealers would need minutes to send it to 30,000.
+const crowdNodes = 1000
+
+// dealManifest gives it to those. The nodes of a machine have links to one file.
+func (f *founding) dealManifest() (err error) {
+	if len(f.nodes) < crowdNodes {
+		return nil
+	}
+	abridged, firstDirs := f.manifest.Abridged(), map[string]string{}
+	for i := 0; i < len(f.nodes) && err == nil; i++ {
+		machine, dir := filepath.Dir(f.nodes[i].Dir), filepath.Join(f.nodes[i].Path(DataDir), KeyDir)
+		if first, written := firstDirs[machine]; written {
+			err = setup.LinkManifest(vfs.Default, first, dir)
+		} else {
+			firstDirs[machine], err = dir, setup.WriteManifest(vfs.Default, dir, abridged)
+		}
+	}
+	return err
 }
 
 // newSigners makes the sealers' signing keys.

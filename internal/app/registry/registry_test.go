@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -49,6 +52,32 @@ func TestAMachinesFolderHoldsOnlyWhatItNeeds(t *testing.T) {
 	for _, secret := range []string{filepath.Join(dir, AuthorityFile), processes[0].Path(IdentityFile), processes[2].Path(SignerFile)} {
 		if info, err := os.Stat(secret); err != nil || info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s is not its owner's alone (%v)", secret, err)
+		}
+	}
+}
+
+func TestTheNodesOfACrowdNeedNotFetchTheManifest(t *testing.T) {
+	dir, spec := t.TempDir(), smallSpec()
+	spec.Machines[1].Nodes = crowdNodes
+	if _, err := Create(t.Context(), dir, spec, nil); err != nil {
+		t.Fatal(err)
+	}
+	for i := range spec.Machines {
+		processes, err := ReadMachine(spec.MachineDir(dir, i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		last := processes[len(processes)-2] // The sealer follows the nodes.
+		manifest, err := setup.ReadManifest(vfs.Default, filepath.Join(last.Path(DataDir), KeyDir))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if hash := manifest.Hash(); !manifest.IsAbridged() || !bytes.Equal(hash[:], last.ManifestHash) {
+			t.Errorf("%v has another manifest than the abridged one of its key", last.Self.ID)
+		}
+		lock, err := last.LockData()
+		if err != nil || lock.HasData || lock.Close() != nil {
+			t.Errorf("%v does not count as new (%v)", last.Self.ID, err)
 		}
 	}
 }

@@ -149,3 +149,11 @@ func WriteManifest(fs vfs.FS, dir string, m *Manifest) error {
 	}
 	return durable.WriteFile(fs, fs.PathJoin(dir, manifestName), m.Bytes())
 }
+
+// LinkManifest gives the key folder at dir a hard link to the manifest of another, on the same file system.
+func LinkManifest(fs vfs.FS, from, dir string) error {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return vfs.LinkOrCopy(fs, fs.PathJoin(from, manifestName), fs.PathJoin(dir, manifestName))
+}
