@@ -189,6 +189,14 @@ Three starved load machines were replaced after the preload, and five machines s
 The recorded history of the faults had 20,158 sealed writes, 1,579 transactions and 158,986 proofs, and no violation. `bench` found no wrong answer in the first round, nor in the seven parts of the second that it had judged when the machines were given back.
 After the cut, the slowest acknowledgement of each ten seconds grew with the time since the cut, to 320 s. We did not find out why. We ran neither transactions nor higher rates.
 
+## 10,000 nodes again, and 30,000
+
+These questions were written before the machines started.
+
+1. Is the collapse of 10,000 nodes gone on real machines, and at what rate do they give out? One machine holds 300 such nodes under load, and so cannot tell.
+2. What do a machine of 200 nodes, a sealer and a load machine then use? That sizes the one run of 30,000 that we can afford.
+3. Do 30,000 nodes seal 200,000 writes a second, through the loss of a twentieth of the machines, a tenth of the nodes coming and going, and a power cut everywhere?
+
 ## What stands in the way
 
 - **The cores are half idle at the brief's load,** whose 240 machines are needed for their disks. Of the busy half, 40% is the tunnels and the kernel outside the nodes. A write costs eight times its floor, and [its profile is flat](writes-in-company.md).
