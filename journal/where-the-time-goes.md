@@ -197,6 +197,19 @@ These questions were written before the machines started.
 2. What do a machine of 200 nodes, a sealer and a load machine then use? That sizes the one run of 30,000 that we can afford.
 3. Do 30,000 nodes seal 200,000 writes a second, through the loss of a twentieth of the machines, a tenth of the nodes coming and going, and a power cut everywhere?
 
+**10,200 nodes** of `fef60b8b` ran on 51 machines of six cores, with five sealers of six and twelve load machines of four. Each load machine wrote to every shard. Each row is one round of 40 or 50 s, without its first ten.
+
+| Sealed a second | Late writes and reads | A write, typical and slowest 1% | A read, the same | Cores in the nodes | Computing, sending, disk, stolen, idle |
+|--:|---|---|---|--:|---|
+| 41,300 | 0.2 and 9% | 1.4 and 2.3 s | 5 and 27 ms | 74 | 16, 20, 6, 15, 44% |
+| 101,800 | 0.4 and 16% | 1.4 and 2.6 s | 8 and 52 ms | 98 | 22, 23, 5, 18, 32% |
+| 195,300 | 7 and 28% | 1.6 and 3.2 s | 12 and 109 ms | 122 | 28, 29, 4, 13, 27% |
+
+The percentiles are the medians of the load machines'. The collapse is gone, and no rate kept the limit on reads. The hosts took over a third of the time of a tenth of the machines.
+
+After a power cut everywhere at 102,000 a second, every shard had a quorum in 46 s. **The writes did not recover in the 100 s that the load lasted:** 87% were late, while the servers were idle for 40% of the time and the load machines were full.
+So the clients kept that state up. No round had a wrong answer; two parts of twelve of the last had not been judged when the machines were given back.
+
 ## What stands in the way
 
 - **The cores are half idle at the brief's load,** whose 240 machines are needed for their disks. Of the busy half, 40% is the tunnels and the kernel outside the nodes. A write costs eight times its floor, and [its profile is flat](writes-in-company.md).
