@@ -174,7 +174,7 @@ func runCrowd(ctx context.Context, dir string, part, parts, run int) error {
 					n.reboot()
 				}
 			case command != mapCommand:
-				all.Go(func() { n.start(ctx, command == foundCommand) })
+				all.Go(func() { n.start(command == foundCommand) })
 			case i%mapShare == 0:
 				all.Go(n.fetchMap)
 			}

@@ -82,13 +82,8 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 	return n, nil
 }
 
-// start has n speak. One with an empty disk first fetches the manifest, as a node does.
-func (n *standIn) start(ctx context.Context, empty bool) {
-	if empty {
-		if err := n.key.Manifest(ctx, func([]byte) error { return nil }); err != nil {
-			fatal(err)
-		}
-	}
+// start has n speak.
+func (n *standIn) start(empty bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.keyless = empty
