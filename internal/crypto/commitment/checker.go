@@ -43,7 +43,7 @@ func NewChecker(params scheme.Params, vk scheme.VerifyingKey) *Checker {
 		deeds:   map[uint32]deedPoint{},
 		pairing: sync.OnceValue(func() *curve.Pairing {
 			_, _, _, one := bn254.Generators()
-			return curve.NewPairing(append([]scheme.G2{one, vk.B}, vk.A...), 0)
+			return curve.NewPairing(append([]scheme.G2{one, vk.B}, vk.A...), curve.FewChecks)
 		}),
 	}
 }

@@ -6,7 +6,7 @@ import "github.com/consensys/gnark-crypto/ecc/bn254"
 
 func kernels() []kernel { return []kernel{newPlainKernel()} }
 
-func fastestLoop(fixed []bn254.G2Affine) millerLoop { return blockLoop(fixed, fastestDot()) }
+func fastestLoop() (preparer, millerLoop) { return blockLoop(fastestDot()) }
 
 func fastestDot() dot { return plainDot }
 

@@ -161,15 +161,15 @@ func blocksOf(q bn254.G2Affine, length int) (blocks []block) {
 }
 
 // blockLoop is the loop for processors without vectors.
-func blockLoop(fixed []bn254.G2Affine, dot dot) millerLoop {
-	all, longest := make([][]block, len(fixed)), 0
-	for i, q := range fixed {
-		all[i] = blocksOf(q, 0)
-		for _, b := range all[i] {
+func blockLoop(dot dot) (preparer, millerLoop) {
+	all, longest := [][]block(nil), 0
+	prepare := func(q bn254.G2Affine) {
+		all = append(all, blocksOf(q, 0))
+		for _, b := range all[len(all)-1] {
 			longest = max(longest, b.length)
 		}
 	}
-	return func(points []Point) (f bn254.GT) {
+	return prepare, func(points []Point) (f bn254.GT) {
 		// Past a point's monomials come the next one's, or spare ones, which only meet zeros.
 		monomials, value := make([]fp.Element, len(points)*longest+stretch), new(bn254.GT)
 		for i := range points {

@@ -12,8 +12,12 @@ import (
 // for concurrent use.
 type Pairing struct {
 	fixed []bn254.G2Affine
-	plain atomic.Int64 // how many more checks the library makes
-	loop  func() millerLoop
+	plain atomic.Int64 // how many more checks come before any point is prepared
+	loop  millerLoop
+
+	mu         sync.Mutex
+	prepare    preparer
+	unprepared atomic.Int64 // the last of the fixed points
 }
 
 // FewChecks by the library take about as long as preparing the fixed points does.
@@ -23,11 +27,16 @@ const FewChecks = 6
 // points, of which there are as many, up to a factor that the final exponentiation removes.
 type millerLoop func(points []Point) bn254.GT
 
+// A preparer gives its millerLoop the next fixed point.
+type preparer func(bn254.G2Affine)
+
 // NewPairing takes one or more points of G2, none of them the identity. It prepares them only
-// after so many plain checks, which spares a program that may make no more.
+// after so many plain checks, which spares a program that may make no more. It then prepares one with each
+// check, since all at once would keep that waiting for ten times as long as it takes.
 func NewPairing(fixed []bn254.G2Affine, plainChecks int) *Pairing {
 	p := &Pairing{fixed: slices.Clone(fixed)}
-	p.loop = sync.OnceValue(func() millerLoop { return fastestLoop(p.fixed) })
+	p.prepare, p.loop = fastestLoop()
+	p.unprepared.Store(int64(len(fixed)))
 	p.plain.Store(int64(plainChecks))
 	return p
 }
@@ -39,14 +48,26 @@ func (p *Pairing) IsOne(points []Point) bool {
 		panic("curve: a pairing check needs one point for each fixed point")
 	}
 	var f bn254.GT
-	if p.plain.Load() > 0 {
-		p.plain.Add(-1)
+	if p.unprepared.Load() > 0 {
+		p.prepareNext()
 		f, _ = bn254.MillerLoop(points, p.fixed) // It refuses only lists of unequal lengths.
 	} else {
-		f = p.loop()(points)
+		f = p.loop(points)
 	}
 	f = finalExponentiation(&f)
 	return f.IsOne()
+}
+
+// prepareNext does nothing if it is too soon, or another check is at that work.
+func (p *Pairing) prepareNext() {
+	if p.plain.Add(-1) >= 0 || !p.mu.TryLock() {
+		return
+	}
+	defer p.mu.Unlock()
+	if left := int(p.unprepared.Load()); left > 0 {
+		p.prepare(p.fixed[len(p.fixed)-left])
+		p.unprepared.Add(-1)
+	}
 }
 
 // finalExponentiation gives what the library's does, with quicker powers. Its hard part is that of

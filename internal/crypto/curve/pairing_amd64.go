@@ -64,15 +64,13 @@ type miller struct {
 
 var millers = sync.Pool{New: func() any { return new(miller) }}
 
-func fastestLoop(fixed []bn254.G2Affine) millerLoop {
+func fastestLoop() (preparer, millerLoop) {
 	if !haveVectors {
-		return blockLoop(fixed, fastestDot())
+		return blockLoop(fastestDot())
 	}
 	var all []*laneBlocks
-	for _, q := range fixed {
-		all = append(all, newLaneBlocks(q))
-	}
-	return func(points []Point) (f bn254.GT) {
+	prepare := func(q bn254.G2Affine) { all = append(all, newLaneBlocks(q)) }
+	return prepare, func(points []Point) (f bn254.GT) {
 		m, taken := millers.Get().(*miller), 0
 		defer millers.Put(m)
 		for i := range points {

@@ -54,7 +54,7 @@ func FuzzPairing(f *testing.F) {
 	f.Add([]byte{})
 	f.Add([]byte("some coordinates, and the multiples of the generator that are paired with the fixed points"))
 	_, fixed := balancedPairs(3)
-	loop := fastestLoop(fixed)
+	loop := loopsOf(fixed)[2]
 	f.Fuzz(func(t *testing.T, input []byte) {
 		coordinates, points := make([]fp.Element, 24), make([]Point, len(fixed))
 		for i := range coordinates {

@@ -3,6 +3,7 @@ package curve
 import (
 	"math/big"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -26,12 +27,52 @@ func balancedPairs(n int) (points []Point, fixed []bn254.G2Affine) {
 	return points, fixed
 }
 
+// loopsOf returns the plain loop, the one without vectors and the fastest.
+func loopsOf(fixed []bn254.G2Affine) (loops []millerLoop) {
+	add := func(prepare preparer, loop millerLoop) {
+		for _, q := range fixed {
+			prepare(q)
+		}
+		loops = append(loops, loop)
+	}
+	add(blockLoop(plainDot))
+	add(blockLoop(fastestDot()))
+	add(fastestLoop())
+	return loops
+}
+
+func TestACheckPreparesOnePointAtMost(t *testing.T) {
+	points, fixed := balancedPairs(4)
+	p := NewPairing(fixed, 2)
+	for i, want := range []int64{4, 4, 3, 2, 1, 0, 0} {
+		if holds := p.IsOne(points); !holds || p.unprepared.Load() != want {
+			t.Errorf("check %d gives %v and leaves %d points unprepared, want %d", i, holds, p.unprepared.Load(), want)
+		}
+	}
+}
+
+func TestChecksSideBySideAgreeWhilePointsArePrepared(t *testing.T) {
+	points, fixed := balancedPairs(4)
+	p := NewPairing(fixed, 0)
+	var all sync.WaitGroup
+	for range 4 {
+		all.Go(func() {
+			for range 6 {
+				if !p.IsOne(points) {
+					t.Error("a product of 1 is refused")
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
 func TestPairingMatchesTheLibrary(t *testing.T) {
 	for n := 2; n <= 2*lanes+1; n++ {
 		points, fixed := balancedPairs(n)
 		p := NewPairing(fixed, 2)
-		loops := []millerLoop{blockLoop(fixed, plainDot), blockLoop(fixed, fastestDot()), p.loop()}
-		for range 2 { // The first checks take another way than the later.
+		loops := loopsOf(fixed)
+		for range 2 + n { // The first checks take another way than the later.
 			if !p.IsOne(points) || !p.IsOne(make([]Point, n)) {
 				t.Errorf("%d pairs: a product of 1 is refused", n)
 			}
@@ -72,8 +113,8 @@ func TestDotsAgreeOnEdgeElements(t *testing.T) {
 
 func BenchmarkMillerLoopOf8(b *testing.B) {
 	points, fixed := balancedPairs(8)
-	for name, loop := range map[string]millerLoop{"plain": blockLoop(fixed, plainDot), "scalar": blockLoop(fixed, fastestDot()), "fastest": fastestLoop(fixed)} {
-		b.Run(name, func(b *testing.B) {
+	for i, loop := range loopsOf(fixed) {
+		b.Run([]string{"plain", "scalar", "fastest"}[i], func(b *testing.B) {
 			for b.Loop() {
 				loop(points)
 			}
@@ -86,8 +127,12 @@ func BenchmarkPairing(b *testing.B) {
 	for i := range points {
 		points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1)))
 	}
-	b.Run("prepare", func(b *testing.B) { measure(b, 1, "key", func() { fastestLoop(fixed) }) })
+	prepare, _ := fastestLoop()
+	b.Run("prepare", func(b *testing.B) { measure(b, 1, "point", func() { prepare(fixed[0]) }) })
 	b.Run("first", func(b *testing.B) { measure(b, 1, "check", func() { NewPairing(fixed, 1).IsOne(points) }) })
 	p := NewPairing(fixed, 0)
+	for range fixed {
+		p.IsOne(points)
+	}
 	b.Run("later", func(b *testing.B) { measure(b, 1, "check", func() { p.IsOne(points) }) })
 }
