@@ -224,19 +224,13 @@ func (w *writer) board(fresh bool) (departures []departure, ended []*pending) {
 		nextRipe = at + minLinger
 	}
 	var narrow []*lane
-	var crowdBytes int64
-	for name, l := range w.lanes {
-		if l.takesTurns() {
-			crowdBytes += l.stream.unansweredBytes
-		}
+	w.loaded = slices.DeleteFunc(w.loaded, func(l *lane) bool {
+		l.isLoaded = l.waiting()
+		return !l.isLoaded
+	})
+	for _, l := range w.loaded {
 		if l.stream != nil && l.stream.overdue(at) {
 			l.stream.end(errSilent)
-			continue
-		}
-		if !l.waiting() {
-			if l.stream == nil {
-				delete(w.lanes, name)
-			}
 			continue
 		}
 		if s := w.openStream(l); at < s.heldUntil || !fresh {
@@ -254,7 +248,9 @@ func (w *writer) board(fresh bool) (departures []departure, ended []*pending) {
 		// Otherwise a frame from the node brings the next chance.
 		blocked = blocked || l.waiting() && l.stream.open() && (at < w.flushAt || l.restingBytes > 0)
 	}
-	departures = append(departures, boardInTurn(narrow, crowdBytes, at)...)
+	if len(narrow) > 0 {
+		departures = append(departures, boardInTurn(narrow, w.crowdBytes(), at)...)
+	}
 	for _, l := range narrow {
 		ended = append(ended, l.expire(at, &w.client.options)...)
 	}
@@ -269,4 +265,14 @@ func (w *writer) board(fresh bool) (departures []departure, ended []*pending) {
 		w.wakeBy(at + minLinger)
 	}
 	return departures, ended
+}
+
+// crowdBytes returns what is unanswered on the streams that share a slow link. The caller holds mu.
+func (w *writer) crowdBytes() (bytes int64) {
+	for _, l := range w.lanes {
+		if l.takesTurns() {
+			bytes += l.stream.unansweredBytes
+		}
+	}
+	return bytes
 }

@@ -17,7 +17,7 @@ func TestWritesForThousandsOfNodesLeaveAFewAtATime(t *testing.T) {
 		const lanes, writesPerStep = 3000, 100
 		w := &writer{client: &Client{}, lanes: map[string]*lane{}, alarm: time.NewTimer(0), running: true, flushAt: remote.Now()}
 		for i := range lanes {
-			w.lanes[fmt.Sprint(i)] = &lane{stream: &stream{conn: io.Discard, credit: 1 << 20}}
+			w.lane(fmt.Sprint(i)).stream = &stream{conn: io.Discard, credit: 1 << 20}
 		}
 		sent, left := 0, 0
 		for step := range 100 {

@@ -37,6 +37,9 @@ type lane struct {
 	fresh, again queue
 	partBytes    int64 // of those
 	unordered    bool
+	// loaded is the writer's list, which may be nil in tests, and isLoaded says that the lane is in it.
+	loaded   *[]*lane
+	isLoaded bool
 
 	restingBytes int64 // of refused writes, as of restedAt
 	restedAt     time.Duration
@@ -84,7 +87,9 @@ func (l *lane) head() *pending {
 }
 
 func (l *lane) add(p *pending, at time.Duration) {
-	l.countPart(p, 1)
+	if l.countPart(p, 1); !l.isLoaded && l.loaded != nil {
+		*l.loaded, l.isLoaded = append(*l.loaded, l), true
+	}
 	l.addedAt, l.meanGap = at, l.meanGap+(min(at-l.addedAt, maxRest)-l.meanGap)/steadyWrites
 	if p.queuedAt = at; p.attempts == 0 && !p.isPart() {
 		l.fresh = append(l.fresh, p)

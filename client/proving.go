@@ -55,21 +55,21 @@ func (w *writer) open(url string, proven httpwire.Proven) *outcomes.Proof {
 	return proof
 }
 
-// conclude settles writes that a node has answered. Its proof may have left some out, so those are asked for before they are sent again.
-func (w *writer) conclude(answered []*pending, proof *outcomes.Proof) {
-	w.settling <- struct{}{}
-	defer func() { <-w.settling }()
+// conclude settles writes that nodes have answered. A proof may have left some out, so those are asked for before they are sent again.
+func (w *writer) conclude(answers []answer) {
 	var unproven []*outcomes.Case[*pending]
-	answered = slices.DeleteFunc(answered, func(p *pending) bool {
-		if !p.last.claims() {
-			return false
+	answered := answers[0].writes[:0]
+	for _, a := range answers {
+		for _, p := range a.writes {
+			if p.last.claims() {
+				if p.last = p.provenBy(a.proof); !p.decided() {
+					p.last, unproven = unconfirmed, append(unproven, p.asCase())
+					continue
+				}
+			}
+			answered = append(answered, p)
 		}
-		if p.last = p.provenBy(proof); p.decided() {
-			return false
-		}
-		p.last, unproven = unconfirmed, append(unproven, p.asCase())
-		return true
-	})
+	}
 	w.settle(answered)
 	if len(unproven) > 0 {
 		w.inquirer.Add(unproven...)

@@ -370,9 +370,6 @@ func (w *writer) endWhenIdle(s *stream) {
 	})
 }
 
-// The callbacks of manyAnswers would keep a stream from hearing of its credit, and the node would run out of work.
-const manyAnswers = 512
-
 // hear settles the writes that a frame answers, and acts on its news.
 func (w *writer) hear(l *lane, s *stream, progress *httpwire.ProvenProgress) error {
 	if len(progress.Proof) > 0 {
@@ -395,10 +392,8 @@ func (w *writer) hear(l *lane, s *stream, progress *httpwire.ProvenProgress) err
 	if progress.MapVersion > t.Version {
 		w.noteNewMap(t.ReaderAt(l.url), progress.MapVersion)
 	}
-	if len(answered) >= manyAnswers {
-		go w.conclude(answered, s.proof)
-	} else if len(answered) > 0 {
-		w.conclude(answered, s.proof)
+	if len(answered) > 0 {
+		w.settler.add(answer{answered, s.proof})
 	}
 	return err
 }

@@ -31,13 +31,11 @@ const (
 // A writer moves pending writes between the lanes of their primaries, flights on
 // streams and waits for a retry. Its own goroutine runs only while there are some.
 type writer struct {
-	client *Client
-	signer *signing.Signer
-	dialer streamDialer
-	room   *semaphore.Weighted // of Options.MaxPendingBytes
-	// settling holds one for each stream that is handing out results. A seal decides
-	// two seconds of writes at once, and on every core they would keep reads waiting.
-	settling chan struct{}
+	client   *Client
+	signer   *signing.Signer
+	dialer   streamDialer
+	room     *semaphore.Weighted // of Options.MaxPendingBytes
+	settler  settler
 	underWay atomic.Int64 // writes that are admitted and not finished
 	appealAt atomic.Int64 // when the next appeal may start
 	sweepDue atomic.Bool  // some submission was canceled
@@ -45,8 +43,13 @@ type writer struct {
 	statements outcomes.Statements
 	inquirer   outcomes.Inquirer[*pending]
 
-	mu       sync.Mutex
-	lanes    map[string]*lane // by name
+	mu    sync.Mutex
+	lanes map[string]*lane // by name
+	// loaded has every lane in which writes wait, so that a step costs nothing for the thousands of others.
+	loaded []*lane
+	// The writes in lanes and flights go by this table, but for those at the deposed URLs.
+	routes   *routing.Table
+	deposed  map[string]bool
 	resends  []resend
 	trials   []trial
 	doors    map[string]*door // by URL
@@ -66,9 +69,10 @@ type writer struct {
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
 	w := &writer{
 		client: c, signer: signer, dialer: newStreamDialer(settings, c.asker.Directory.Reach().Check), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, doors: map[string]*door{},
+		lanes: map[string]*lane{}, doors: map[string]*door{},
 		unsent: map[obstacle]unsentQueue{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}
+	w.settler.settle, w.settler.free = w.conclude, max(1, runtime.GOMAXPROCS(0)/3)
 	w.statements.Config = outcomes.Config{Asker: c.asker, Check: c.log.checkStatement, AnyNodes: c.router.ManyNodes, Changed: w.wakeSoon}
 	w.inquirer = outcomes.Inquirer[*pending]{Statements: &w.statements, Holders: w.holdersOf, Abandoned: w.abandoned, Done: w.hearCases}
 	return w
@@ -184,7 +188,7 @@ func (w *writer) lane(name string) *lane {
 	l := w.lanes[name]
 	if l == nil {
 		url, _, _ := strings.Cut(name, " ")
-		l = &lane{name: name, url: url, margin: restMargin + rand.N(restMargin), meanGap: maxRest}
+		l = &lane{name: name, url: url, loaded: &w.loaded, margin: restMargin + rand.N(restMargin), meanGap: maxRest}
 		w.lanes[name] = l
 	}
 	return l
@@ -200,7 +204,7 @@ func (w *writer) route(writes []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// If the table is replaced after this, run will find the writes in their lanes.
-	t = w.client.router.Table()
+	t = w.followTable()
 	var l *lane
 	at := remote.Now()
 	for _, p := range writes {
@@ -295,7 +299,6 @@ func (w *writer) settle(writes []*pending) {
 
 // run makes steps until no write is under way.
 func (w *writer) run() {
-	var routes *routing.Table // The writes in lanes and flights go by this table, or a later one.
 	for watchAt := remote.Now() + watchInterval; ; {
 		<-w.alarm.C
 		watch := remote.Now() >= watchAt
@@ -309,14 +312,14 @@ func (w *writer) run() {
 		}
 		w.wakeAt = watchAt
 		w.alarm.Reset(watchAt - remote.Now())
+		t, deposed := w.followTable(), w.deposed
+		w.deposed = nil
 		w.mu.Unlock()
 
-		t := w.client.router.Table()
-		moved, sweep := t != routes, w.sweepDue.Swap(false) || w.client.closed.Load()
+		sweep := w.sweepDue.Swap(false) || w.client.closed.Load()
 		w.resend(func(writes []*pending) bool { return sweep && slices.ContainsFunc(writes, w.abandoned) })
-		if moved {
-			routes = t
-			w.followPrimaries(t)
+		if len(deposed) > 0 {
+			w.followPrimaries(t, deposed)
 		}
 		if sweep {
 			w.sweep()
@@ -340,17 +343,22 @@ func (w *writer) noteNewMap(n []*remote.Node, version uint64) {
 	}
 }
 
-// watch asks after the primary that has been silent for longest. It need not while a
+// watch ends the streams that are overdue, and asks after the primary that has been silent for longest. It need not while a
 // stream to one of the shard's backups is open, since that would tell of a failover.
 func (w *writer) watch() {
 	var oldest *routing.Route
 	stuck := false
 	t, since := w.client.router.Table(), remote.Now()
 	w.mu.Lock()
-	for _, l := range w.lanes {
+	for name, l := range w.lanes {
 		var p *pending
 		var at time.Duration
-		if l.stream != nil && l.stream.open() {
+		if l.stream == nil && !l.waiting() {
+			delete(w.lanes, name)
+		} else if l.stream != nil && l.stream.open() {
+			if l.stream.overdue(remote.Now()) {
+				l.stream.end(errSilent)
+			}
 			p, at = l.stream.oldest()
 		} else if l.waiting() {
 			p, at = l.head(), 0
@@ -374,10 +382,28 @@ func (w *writer) watch() {
 	}
 }
 
+// followTable returns the newest table, and notes the nodes that it takes a shard from. The caller holds mu.
+func (w *writer) followTable() *routing.Table {
+	t := w.client.router.Table()
+	if w.routes != nil && w.routes != t {
+		if w.deposed == nil {
+			w.deposed = map[string]bool{}
+		}
+		for was := range w.routes.ChangedIn(t) {
+			w.deposed[was.WriteURL] = true
+			for _, url := range was.Backups {
+				w.deposed[url] = true
+			}
+		}
+	}
+	w.routes = t
+	return t
+}
+
 // followPrimaries moves the writes whose primary has been replaced, without
 // waiting for a paused or cut-off node to say so.
-func (w *writer) followPrimaries(t *routing.Table) {
-	waiting, sent := w.recall(func(l *lane, p *pending) bool { return p.target(t) != l.url }, notPrimary)
+func (w *writer) followPrimaries(t *routing.Table, deposed map[string]bool) {
+	waiting, sent := w.recall(func(l *lane) bool { return deposed[l.url] }, func(l *lane, p *pending) bool { return p.target(t) != l.url }, notPrimary)
 	if len(waiting) > 0 {
 		w.route(waiting)
 	}
@@ -388,7 +414,7 @@ func (w *writer) followPrimaries(t *routing.Table) {
 
 // sweep ends the writes that are abandoned.
 func (w *writer) sweep() {
-	waiting, sent := w.recall(func(_ *lane, p *pending) bool { return w.abandoned(p) }, Canceled)
+	waiting, sent := w.recall(func(*lane) bool { return true }, func(_ *lane, p *pending) bool { return w.abandoned(p) }, Canceled)
 	for _, p := range waiting {
 		p.last.reason = Canceled
 	}
@@ -398,11 +424,14 @@ func (w *writer) sweep() {
 	}()
 }
 
-// recall takes the chosen writes out of lanes and flights, and ends the attempts of the latter.
-func (w *writer) recall(chosen func(*lane, *pending) bool, why Reason) (waiting, sent []*pending) {
+// recall takes the chosen writes out of some lanes and their flights, and ends the attempts of the latter.
+func (w *writer) recall(from func(*lane) bool, chosen func(*lane, *pending) bool, why Reason) (waiting, sent []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, l := range w.lanes {
+		if !from(l) {
+			continue
+		}
 		inLane := func(p *pending) bool { return chosen(l, p) }
 		if waiting = append(waiting, l.takeIf(inLane)...); l.stream != nil {
 			sent = append(sent, l.stream.takeIf(inLane, verdict{reason: why})...)

@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -192,4 +193,21 @@ func (t *Table) ReaderAt(writeURL string) []*remote.Node {
 		return []*remote.Node{n}
 	}
 	return nil
+}
+
+// ChangedIn yields the routes of t whose keys do not all have the same primary and backups in another table.
+func (t *Table) ChangedIn(other *Table) iter.Seq[*Route] {
+	return func(yield func(*Route) bool) {
+		at := 0
+		for i := range t.Routes {
+			was := &t.Routes[i]
+			for at+1 < len(other.Routes) && bytes.Compare(other.Routes[at+1].Lo, was.Lo) <= 0 {
+				at++
+			}
+			now := &other.Routes[at]
+			if (!bytes.Equal(was.Hi, now.Hi) || was.WriteURL != now.WriteURL || !slices.Equal(was.Backups, now.Backups)) && !yield(was) {
+				return
+			}
+		}
+	}
 }

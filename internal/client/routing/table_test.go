@@ -91,3 +91,24 @@ func TestAMapCannotGrowWithoutBound(t *testing.T) {
 		}
 	}
 }
+
+func TestChangedInNamesEveryRouteWhoseWritesMayGoElsewhere(t *testing.T) {
+	route := func(lo, hi, primary string, backups ...string) Route {
+		return Route{Lo: []byte(lo), Hi: []byte(hi), WriteURL: primary, Backups: backups}
+	}
+	was := &Table{Routes: []Route{
+		route("", "b", "1", "2"), route("b", "c", "1", "2"), route("c", "d", "1", "2"), route("d", "f", "1", "2"),
+		route("f", "g", "1", "2"), route("g", "h", "3", "2"), route("h", "", "1", "2"),
+	}}
+	now := &Table{Routes: []Route{
+		route("", "b", "1", "2"), route("b", "c", "2", "1"), route("c", "d", "1", "3"), route("d", "e", "1", "2"), route("e", "f", "3", "2"),
+		route("f", "h", "1", "2"), route("h", "", "1", "2"),
+	}}
+	var got []string
+	for r := range was.ChangedIn(now) {
+		got = append(got, string(r.Lo))
+	}
+	if want := []string{"b", "c", "d", "f", "g"}; !slices.Equal(got, want) {
+		t.Errorf("got the routes from %q, want %q", got, want)
+	}
+}
