@@ -14,11 +14,14 @@ import (
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
-var seeds = flag.Uint64("seeds", 6, "how many seeds each random test runs")
+var (
+	seeds     = flag.Uint64("seeds", 6, "how many seeds each random test runs")
+	firstSeed = flag.Uint64("seed", 0, "the first seed")
+)
 
 func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, seed)
@@ -410,7 +413,7 @@ func randomFaults(t *testing.T, seed uint64, anyClock bool) uint64 {
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if trace := randomFaults(t, seed, true); seed == 0 && trace != randomFaults(t, seed, true) {

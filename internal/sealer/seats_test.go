@@ -3,7 +3,6 @@ package sealer_test
 import (
 	"crypto/ed25519"
 	"errors"
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -15,11 +14,9 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-var seatSeeds = flag.Uint64("seat-seeds", 6, "how many seeds the tests of missed reseatings run")
-
 func eachSeatSeed(t *testing.T, test func(w *world)) {
 	t.Parallel()
-	for seed := range *seatSeeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 5, seed)

@@ -17,7 +17,10 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
-var sagaSeeds = flag.Uint64("seeds", 1500, "how many seeds TestEveryVersionOutlastsStartsThatCannotReadSomeFiles runs")
+var (
+	sagaSeeds = flag.Uint64("seeds", 1500, "how many seeds TestEveryVersionOutlastsStartsThatCannotReadSomeFiles runs")
+	firstSeed = flag.Uint64("seed", 0, "the first seed")
+)
 
 // A sealedBatch is a version of the source, and the writes or the split that made it.
 type sealedBatch struct {
@@ -185,7 +188,7 @@ func (g *saga) act() {
 }
 
 func TestEveryVersionOutlastsStartsThatCannotReadSomeFiles(t *testing.T) {
-	for seed := range *sagaSeeds {
+	for seed := *firstSeed; seed < *firstSeed+*sagaSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			g := &saga{T: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newAilingDisk(vfs.NewMem()), owed: map[uint32][]uint64{}}

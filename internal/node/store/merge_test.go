@@ -145,7 +145,7 @@ func (a *accordion) step() {
 }
 
 func TestNoRecordReturnsOrGoesWhenAShardSplitsAndMerges(t *testing.T) {
-	for seed := range *sagaSeeds / 10 {
+	for seed := *firstSeed; seed < *firstSeed+*sagaSeeds/10; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			a := &accordion{T: t, rng: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), end: 100, floor: 1}

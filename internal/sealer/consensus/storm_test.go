@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 4, "how many histories each kind of storm has")
-	story = flag.Bool("story", false, "print the faults and the sealers' logs")
+	seeds     = flag.Uint64("seeds", 4, "how many histories each kind of storm has")
+	firstSeed = flag.Uint64("seed", 0, "the first seed")
+	story     = flag.Bool("story", false, "print the faults and the sealers' logs")
 )
 
 // A storm says which faults a history may have. The first sealers and the first nodes may go back: return from old
@@ -187,7 +188,7 @@ func (w *world) answersForAnEmptiedNode() bool {
 
 func TestNoStormForksTheLog(t *testing.T) {
 	for name, s := range storms {
-		for seed := range *seeds {
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				w := s.blow(t, seed)
