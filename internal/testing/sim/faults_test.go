@@ -369,7 +369,10 @@ func loseMessages(c *cluster, _ *process) func() {
 func skewClock(c *cluster, p *process) func() {
 	scale := pick(c, []time.Duration{time.Second, time.Hour})
 	p.Skew, p.DriftPercent = c.UpTo(2*scale)-scale, c.Rand.IntN(21)-10
-	c.Tell("%v's clock is %v out", p.ID, p.Skew)
+	c.Tell("%v's clock is %v out, and its timer %d%% fast", p.ID, p.Skew, p.DriftPercent)
+	if slices.Contains(c.sealers, p) {
+		c.sealersDrifts = append(c.sealersDrifts, p.DriftPercent)
+	}
 	c.noteWrongClocks() // One may be set right again before the root that they date is seen.
 	return nil
 }

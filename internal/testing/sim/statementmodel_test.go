@@ -18,6 +18,8 @@ type statementModel struct {
 	beats  []uint64         // by epoch, as the model counts them
 	// checkedStatements has those whose signatures were found good.
 	checkedStatements map[string]bool
+	// sealersDrifts has each DriftPercent that a sealer has been given.
+	sealersDrifts []int
 }
 
 // state adds the statement of the next epoch.
@@ -59,9 +61,20 @@ func (c *cluster) checkSteps(now *ledger.Stated) {
 	i := slices.IndexFunc(annex.Steps, func(step verify.ClockStep) bool { return step.Epoch == now.Epoch })
 	if i < 0 && now.Time.Before(c.epochs[now.Epoch-1].header.Time) {
 		c.Failf("S4: the dates fall in epoch %d, and no step is listed", now.Epoch)
-	} else if i >= 0 && annex.Steps[i].Timed && !c.clocksOutvoted {
+	} else if i >= 0 && annex.Steps[i].Timed && !c.clocksOutvoted && !c.driftExplains(&annex.Steps[i]) {
 		c.Failf("S4: most clocks are right, and are said to step by %v in epoch %d", annex.Steps[i].By().Round(time.Millisecond), now.Epoch)
 	}
+}
+
+// driftExplains reports whether a step is what a sealer's timer that runs too fast or too slow would measure on right clocks.
+// That takes a gap between seals of about 20 s.
+func (c *cluster) driftExplains(step *verify.ClockStep) bool {
+	passed := step.After.Sub(step.Before)
+	// A sealer that heard of the last root's date from another knows its age only to within this.
+	const hearsay = 500 * time.Millisecond
+	return step.By().Abs() >= 2*time.Second && slices.ContainsFunc(c.sealersDrifts, func(percent int) bool {
+		return (step.Took - passed*time.Duration(100+percent)/100).Abs() <= hearsay
+	})
 }
 
 // checkJudged requires that the next epoch seals no batch of which the last statement said that it never would be.
