@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -64,14 +65,27 @@ func (s *arrears) settle() {
 			continue
 		}
 		joined := arrear{keys: r.keys, epoch: r.epoch, since: r.since, givenUp: r.givenUp && s.all[at].givenUp}
-		if other := s.all[at].keys; other.Has(r.keys.Lo) {
-			joined.keys.Lo = other.Lo
-		}
-		if other := s.all[at].keys; len(r.keys.Hi) > 0 && other.Has(r.keys.Hi) {
-			joined.keys.Hi = other.Hi
-		}
+		joined.widen(s.all[at].keys)
 		s.all[at] = &joined
 		s.all, i = slices.Delete(s.all, i, i+1), -1
+	}
+}
+
+// widen adds some keys to r's, if the two overlap.
+func (r *arrear) widen(other wire.KeyRange) {
+	if other.Has(r.keys.Lo) {
+		r.keys.Lo = other.Lo
+	}
+	if len(r.keys.Hi) > 0 && other.Has(r.keys.Hi) {
+		r.keys.Hi = other.Hi
+	}
+}
+
+// takeIn widens r to whole shards of its epoch. A merged shard so waits for all its parts, which a restart would otherwise forget.
+func (r *arrear) takeIn(shards []wire.SealedShard) {
+	first := sort.Search(len(shards), func(i int) bool { return page.Below(r.keys.Lo, shards[i].Hi) })
+	for i := first; i < len(shards) && r.keys.Overlaps(shards[i].Lo, shards[i].Hi); i++ {
+		r.widen(wire.KeyRange{Lo: shards[i].Lo, Hi: shards[i].Hi})
 	}
 }
 
@@ -157,11 +171,16 @@ func (f *follower) pullLate(ctx context.Context) bool {
 	if p.writer, p.last, err = head.writer.Behind(p.epoch, p.late); err == nil {
 		err = p.pull(ctx)
 	}
+	var next []wire.SealedShard
+	if err == nil && p.epoch < head.epoch {
+		next, err = head.writer.Layout(p.epoch)
+	}
 	for _, r := range due {
 		failed, byShard := errors.AsType[shardError](err)
 		switch {
 		case err == nil:
 			r.epoch, r.failed, r.since = r.epoch+1, false, time.Now()
+			r.takeIn(next)
 		case byShard && !r.keys.Overlaps(failed.shard.Lo, failed.shard.Hi):
 			continue
 		case errors.Is(err, errLater):

@@ -77,8 +77,17 @@ func TestLateShardsAreAddedAcrossSplitsMergesAndRestarts(t *testing.T) {
 			m.backsUp()
 			var silent atomic.Uint32
 			w.silence(false, func(shard uint32) bool { return silent.Load()>>shard&1 == 1 })
+			// As in the ledger, the absorbed shard's number is spare only once the archive holds the window for none of its epochs.
+			var absorbedAt uint64
+			spare := func() uint32 {
+				if m.reported().Next <= absorbedAt {
+					return 4
+				}
+				return 1
+			}
 			for _, change := range []func(){
-				func() { w.splitTo(0, "c", 3) }, func() { w.merge(3) }, func() { w.merge(0) }, func() { w.splitTo(2, "u", 1) }, w.sealInEach,
+				func() { w.splitTo(0, "c", 3) }, func() { w.merge(3); absorbedAt = w.epoch() }, func() { w.merge(0) },
+				func() { w.splitTo(2, "u", spare()) }, w.sealInEach,
 			} {
 				for range 3 {
 					if w.random.IntN(2) == 0 {
@@ -101,6 +110,46 @@ func TestLateShardsAreAddedAcrossSplitsMergesAndRestarts(t *testing.T) {
 			w.replays(m.folder(), 0, w.epoch())
 		})
 	}
+}
+
+// A restart finds what is awaited by going back from the newest epoch. So the merged shard must not be added before both its parts.
+func TestARestartStillAwaitsAShardThatHasMergedWithOneThatCameSooner(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{Nodes: 3, PageRecords: 4, Starts: []string{"", "h", "o"}})
+	m := w.joinWith(nil, wire.KeyRange{}).start()
+	m.backsUp()
+	var leftUntil, rightUntil atomic.Uint64 // The nodes give neither shard at an earlier epoch.
+	leftUntil.Store(wire.NoEpoch)
+	rightUntil.Store(wire.NoEpoch)
+	w.setTamper(func(from wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		r, ok := request.(*wire.PagesRequest)
+		if ok && !from.IsArchive() && (r.Shard == 0 && r.Cut.Epoch < leftUntil.Load() || r.Shard == 1 && r.Cut.Epoch < rightUntil.Load()) {
+			return nil, errDown
+		}
+		return reply, nil
+	})
+	goOn := func() {
+		for range 8 {
+			w.sealInEach()
+			w.eventually("it has gone on", func() bool { return m.end() >= w.epoch() })
+		}
+	}
+	goOn()
+	w.merge(0)
+	merged := w.epoch()
+	goOn()
+	leftUntil.Store(merged)
+	rightUntil.Store(0)
+	w.eventually("the right shard has come", func() bool {
+		_, err := m.Key(nil, merged-1, []byte("h"))
+		return err == nil
+	})
+	goOn()
+	m.kill()
+	m.start()
+	leftUntil.Store(0)
+	m.keeps(0, w.epoch())
+	m.proves(0, w.epoch())
 }
 
 // One shard comes late while another stays lacked, so the objects' names cannot show what is missing.
