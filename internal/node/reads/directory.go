@@ -364,7 +364,8 @@ func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
 	route, leaving := s.route(key)
 	peers := slices.Concat(route.Members, route.Caches)
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	// The order follows from the node and a count, so that a simulation replays.
+	rand.New(rand.NewPCG(uint64(s.cfg.Self), s.referrals.Add(1))).Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	if i := slices.Index(peers, route.Primary); i > 0 && len(route.Caches) == 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}

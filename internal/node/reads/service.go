@@ -93,6 +93,7 @@ type Service struct {
 	heard                  atomic.Uint64 // the newest epoch known to be sealed
 	assigned               atomic.Uint64 // the newest map version of an Assignment
 	waiting                atomic.Int64  // readers, for an epoch
+	referrals              atomic.Uint64 // counts the refusals that name other nodes
 	starting               atomic.Bool
 	onNewMap               atomic.Pointer[func()]
 	lastConsistency        atomic.Pointer[consistency]
