@@ -68,7 +68,8 @@ func (r *Replica) mayElect() bool {
 		seen := r.surveys.seen[seatOf(id)]
 		return uint64(seen.boot) == id && now-seen.at <= troubleTimeout+2*r.timing.distance(seatOf(id))
 	}
-	return !r.stopped() && now-r.timing.ledAt < electionBackstop && (g.most(runs) || g.members == nil && runs(g.host))
+	hostHopes := func() bool { return runs(g.host) && !r.founder.GivenUp(wire.Boot(g.host), now) }
+	return !r.stopped() && now-r.timing.ledAt < electionBackstop && (g.most(runs) || g.members == nil && hostHopes())
 }
 
 func (r *Replica) stance() *wire.Stance {
