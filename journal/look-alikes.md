@@ -32,6 +32,10 @@ Nothing that is written after T can help, since all four disks that could hold i
 So the choice is between three things: roots that stop with two nodes of three down, a power cut with one lost disk that waits for an operator, and this fork. The first two take two faults each.
 The fork takes six, and the newest copy must be from the epoch in which the second node fell silent. The wait was chosen all the same, since it costs only time.
 
+The same wait can come with no lost disk. A keeper that has never been given a mark looks like an emptied one. That is a new keeper until the first mark of its exchange reaches it, or a node that has been away since the registry's first start.
+If the sealers all stop just then, they ask for the operator's word, or wait for a dead keeper. New seeds of `TestNoStormForksTheLog` showed that in about 1 storm of 90, since its leaders exchange keepers at random across cuts.
+Marking newcomers before the exchange begins would close the first case, and was not built.
+
 ## A restart beside a dead machine of three
 
 | | Must go on | Must wait |

@@ -17,8 +17,19 @@ Our first guess for seed 1053 was that a dropped keeper had not been chosen agai
 | Trial | Result |
 |---|---|
 | The nine kinds of seeded run that draw a layout, on 800 new seeds with `-offbeats`; several kinds take only half of those. Eleven other kinds on 100 | Two failed, by [one bug](bugs/appeal-given-up-before-its-last-offer.md) |
-| Four of those kinds again after the fix, on about 280 more seeds | `TestSeedsWithMerges` failed on seed 12082, with a step of the clocks of -2.07 s. The only timer that spanned an outage of 23 s ran 9% fast, which the simulation allows. S4 goes by the timers, so the model asks too much there. It is left as it is |
+| Four of those kinds again after the fix, on about 280 more seeds | `TestSeedsWithMerges` failed on seed 12082, with a step of the clocks of -2.07 s. The only timer that spanned an outage of 23 s ran 9% fast, which the simulation allows. S4 goes by the timers, so the model asked too much there. It now excuses a step that the drift of a sealer's timer predicts |
 | `research/record/run.sh` with the seeds 31, 32 and 34 | No violation |
 | The same with seed 33, one archive, and the rounds `held,lost,damaged,all` | Two violations of R16. A shard that had lost all three disks came back from the archive without its pinned epochs, and the next round kept that archive down. Nodes copy no pin from an archive, which the manual now says |
 | 14 watchers of up to 700 keys and 30 prefixes, which step, catch up, sleep past the window and resume from saved states, amid splits, kills and pauses | All 1,754 steps that were compared with a range gave the same records |
 | An only archive without its index, and with an epoch's object deleted, cut short or zeroed | The other shards lost at most that epoch. After an object was cut short, `archives` showed the volume as damaged, but no gap at the epoch that it refused |
+
+## New seeds of every seeded test
+
+Five packages could only run seeds from zero, and most of their tests had run only their first few.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestLateShardsAreAddedAcrossSplitsMergesAndRestarts`, on 6 seeds of 40 | [A bug](bugs/restart-forgets-half-of-a-merged-shard.md), and a fault of the test | Both are mended, and 200 seeds pass |
+| `TestNoStormForksTheLog`, in about 1 storm of 90, never with a fork | [A keeper that has never had a mark](look-alikes.md#an-emptied-keeper-beside-old-sealers) looks emptied | The test's operator answers as the manual says, if those nodes truly never showed a mark. Entries must then be applied |
+| The same, with a site dead, in 1 storm of 1,300 | A founder took a dead boot's late survey for a member's, so its group could not elect. The other member had no snapshot, and held up every founding for 8 s, as long as the founder ran | It now waits only while that sealer still awaits an election. The stop fell from 13.2 s to 6.7 s |
+| `TestASeedReplays`, seed 100040 | A node shuffled its referrals with the runtime's random numbers, and asked for unknown addresses in that order | The order follows from the node and a count |

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -171,19 +172,37 @@ func (w *world) reasons() (all []string) {
 	return all
 }
 
-// answersForAnEmptiedNode gives the operator's word on the first node, and reports true, if the sealers have cause to
-// ask for it: that node has no mark, and is one of three, which can keep an entry alone.
-func (w *world) answersForAnEmptiedNode() bool {
-	if b, runs := w.nodes()[0].Machine.(*boot); !runs || len(w.nodes()) > 3 || b.keeper.Stored().Mark.Index != 0 {
-		return false
+// asksOperator matches the waits that end when a node is named as lost: the dead one, or else a blank one.
+var asksOperator = regexp.MustCompile(
+	`^(?:1 more of the keepers (node-\d+)|the operator's word that no sealer has a newer disk), since the marks of (\S+) are gone$`)
+
+// answersForBlankKeepers does what the manual says, and reports true, if a sealer has cause to ask the operator. Each node whose marks
+// it calls gone must have none, because it went back or has never had one. The sealers cannot tell those two apart.
+func (s storm) answersForBlankKeepers(w *world) bool {
+	nodesIn := func(names string) []*member {
+		return slices.DeleteFunc(slices.Clone(w.nodes()), func(m *member) bool { return !slices.Contains(strings.Split(names, ","), m.name.String()) })
 	}
-	if !slices.ContainsFunc(w.reasons(), func(reason string) bool { return strings.Contains(reason, "the operator's word") }) {
-		return false
+	for _, reason := range w.reasons() {
+		match := asksOperator.FindStringSubmatch(reason)
+		if match == nil {
+			continue
+		}
+		silent, blank := nodesIn(match[1]), nodesIn(match[2])
+		for _, m := range blank {
+			if b, runs := m.Machine.(*boot); !runs || b.keeper.Stored().Mark.Index != 0 || m.marked && m.name.Number() > s.backNodes {
+				return false
+			}
+		}
+		all := slices.Concat(silent, blank)
+		if len(all) < min(2, s.keepers-2) || len(silent) > 0 && !silent[0].Down() { // Only one of three can keep an entry alone.
+			return false
+		}
+		w.lost = append(w.lost, all[0].name)
+		w.sealers()[0].Kill()
+		w.sealers()[0].Start()
+		return true
 	}
-	w.lost = []wire.Peer{wire.Node(1)}
-	w.sealers()[0].Kill()
-	w.sealers()[0].Start()
-	return true
+	return false
 }
 
 func TestNoStormForksTheLog(t *testing.T) {
@@ -196,7 +215,7 @@ func TestNoStormForksTheLog(t *testing.T) {
 				for _, m := range w.sealers()[:s.sealers-s.deadSealers] {
 					m.Start()
 				}
-				resumed := w.applies(10, 10*time.Second) || w.answersForAnEmptiedNode() && w.applies(10, 10*time.Second)
+				resumed := w.applies(10, 10*time.Second) || s.answersForBlankKeepers(w) && w.applies(10, 10*time.Second)
 				if w.forked != nil {
 					t.Fatal(w.forked)
 				}
@@ -216,6 +235,14 @@ func TestRaftKeepsTheEntriesThatItHasNotSeenApplied(t *testing.T) {
 	t.Parallel()
 	if w := storms["all three sealers go back"].blow(t, 59); w.forked != nil {
 		t.Error(w.forked)
+	}
+}
+
+// In this history a founder takes a dead boot's late survey for a member's. The one other member has no snapshot.
+func TestAGroupThatCannotElectIsSoonFoundedAgain(t *testing.T) {
+	t.Parallel()
+	if w := storms["a site is dead, and a node goes back"].blow(t, 100086); !w.applies(1, 8*time.Second) {
+		t.Errorf("nothing is applied, and the sealers wait for %q", w.reasons())
 	}
 }
 

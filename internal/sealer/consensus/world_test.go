@@ -61,6 +61,7 @@ type member struct {
 	tally
 	seats   int // how many its boot knows
 	failure error
+	marked  bool // a keeper has shown a mark, in any boot
 }
 
 func signer(seat wire.Peer) ed25519.PrivateKey {
@@ -176,6 +177,9 @@ type twinEnv struct {
 
 func (e twinEnv) Send(to wire.Peer, message wire.Message) {
 	w := e.m.w
+	if answer, ok := message.(*wire.KeeperAnswer); ok && answer.Mark.Index != 0 {
+		e.m.marked = true
+	}
 	for _, address := range []wire.Peer{to, to + twinOffset} {
 		if w.lateness > 0 && w.Chance(2) {
 			w.After(w.UpTo(w.lateness), func() { w.Send(e.m.ID, address, message) })
