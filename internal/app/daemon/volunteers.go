@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -24,7 +25,7 @@ func (p *process) placeOf(ctx context.Context, r *wire.JoinRequest) (wire.PeerIn
 	if machine.Host == "" {
 		machine.Host = transport.VisitorIP(ctx).String()
 	}
-	if IsLoopback(machine.Host) && !IsLoopback(hostOf(p.gate.current().Self)) {
+	if net.ParseIP(machine.Host).IsUnspecified() || IsLoopback(machine.Host) && !IsLoopback(hostOf(p.gate.current().Self)) {
 		return wire.PeerInfo{}, errors.New("no other machine can dial " + machine.Host + ": give --host the name or address at which they reach this one")
 	}
 	return machine.Place(0)

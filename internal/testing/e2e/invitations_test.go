@@ -33,6 +33,7 @@ func TestOneInvitationAdmitsVolunteersOfWhomNoShardHasTwo(t *testing.T) {
 	invitation := invite("--valid", "2000h")
 	Run(t, "", "join", t.TempDir(), invitation, "--port", fmt.Sprint(c.Spec.Machines[0].Port)).want(t, exitRefused, "node-1 already has the address")
 	Run(t, "", "join", t.TempDir(), invitation, "--host", "not a host").want(t, exitUsage, "not a host name")
+	Run(t, "", "join", "--no-serve", t.TempDir(), invitation, "--host", "0.0.0.0").want(t, exitRefused, "no other machine can dial")
 	var stops []func()
 	var urls []string
 	for i := range volunteers {
