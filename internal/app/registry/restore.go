@@ -87,7 +87,7 @@ func Restore(ctx context.Context, dir string, spec Spec, from Restoration) (_ *R
 	if err != nil {
 		return nil, errors.Join(err, emptyRestoring(dir), os.Remove(filepath.Join(dir, restoringFile)))
 	}
-	done := &Restored{r.key, len(r.genesis.Shards), r.backup.Records(), len(r.genesis.Restored.Revoked), r.backup.CharterEpoch(), r.seeds()}
+	done := &Restored{r.key, len(r.genesis.Shards), r.backup.Records(), len(r.genesis.Restored.Revoked), r.backup.CharterEpoch(ctx), r.seeds()}
 	return done, os.Remove(filepath.Join(dir, restoringFile))
 }
 

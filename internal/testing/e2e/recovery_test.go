@@ -185,6 +185,7 @@ type restoredJSON struct {
 	FirstEpoch uint64    `json:"first_epoch"`
 	Base       uint64    `json:"base_epoch"`
 	BaseTime   time.Time `json:"base_time"`
+	RevokedBy  uint64    `json:"revocations_epoch"`
 }
 
 // restore runs init --from, and does not start the result.
@@ -690,8 +691,12 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	if third.Log != 4 || third.Base < last {
 		t.Fatalf("got %+v, want root log 4 from epoch %d or later", third, last)
 	}
+	// A restore that follows one which never started, as after an interruption, has no newer revocations.
+	if again := d.restore("again", "k2"); again.Log != 5 || again.Base != third.Base || again.RevokedBy != third.RevokedBy {
+		t.Errorf("got %+v, want root log 5 with the base and the revocations of %+v", again, third)
+	}
 	d.serveAll()
-	want["started"] = "third"
+	want["started"] = "again"
 	sleeper.get(t, "started", newestEpoch(t, Open(t, filepath.Join(d.current, registry.ReaderFile))))
 	if got := contents(t, sleeper.Client); !maps.Equal(got, want) {
 		t.Errorf("got %d records, want the %d of the base", len(got), len(want))

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,22 @@ func OpenRecovery(ctx context.Context, pinned *verify.RegistryKey, dir string) (
 }
 
 // CharterEpoch returns the epoch up to which the Charter has every revocation.
-func (r *Recovery) CharterEpoch() uint64 { return r.signed.Epoch }
+// A log's first charter only repeats an earlier one's, so that one's epoch counts while the backup still has it.
+func (r *Recovery) CharterEpoch(ctx context.Context) uint64 {
+	if r.signed != r.stock.first {
+		return r.signed.Epoch
+	}
+	var epoch uint64
+	for _, shelf := range r.stock.shelves {
+		// The list only grows. A longer one is of an archive that went on after that restore.
+		if signed, err := shelf.Charter(ctx, r.Key); err == nil {
+			if earlier, _ := signed.Check(r.Key); len(earlier.Revoked) <= len(r.Charter.Revoked) { // It has just passed.
+				epoch = max(epoch, signed.Epoch)
+			}
+		}
+	}
+	return cmp.Or(epoch, r.signed.Epoch)
+}
 
 // ErrGrowing means that an archive is still writing to the backup.
 var ErrGrowing = errors.New("the backup is still growing")
