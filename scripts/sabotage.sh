@@ -131,7 +131,7 @@ guard "the doubt of a retired sealer's marks" internal/sealer TestARetiredKeyMak
 	internal/sealer/consensus/keeping.go 'from.IsSealer() || r.harmless(m)' 'true'
 
 guard "a new member's patience with its founder" internal/sealer TestSealersThatAreFarApartFoundOne \
-	internal/sealer/consensus/survey.go ' || g.members == nil && runs(g.host)' ''
+	internal/sealer/consensus/survey.go ' || g.members == nil && hostHopes()' ' || false && hostHopes()'
 
 guard "the end of a swap before a sealer is ready" internal/sealer TestASealerIsNotReadyBeforeItsSwap \
 	internal/sealer/readiness.go 'case s.log.Swapping():' 'case false:'
