@@ -294,7 +294,7 @@ func (r *read) batchable() bool {
 // subject returns what reads of key take turns by, or nil if the client has no map.
 func (r *read) subject(key []byte) *asking.Subject {
 	if t := r.client.router.Table(); t != nil {
-		return &t.Find(key).Reads
+		return t.Find(key).SubjectOf(key)
 	}
 	return nil
 }
@@ -331,6 +331,9 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 			}
 			return nil
 		})
+	if shared {
+		a.Spares = func(n *remote.Node, kept time.Duration) bool { return c.router.Table().Find(q.Key).Spares(n, kept) }
+	}
 	switch a.FirstIsCheapest = !shared; {
 	case r.epoch.Set:
 		a.Pace = c.asker.OldKeyPace
@@ -340,10 +343,10 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 	}
 	if batched {
 		a.Start = func(ctx context.Context, n *remote.Node, patient bool, deliver func(remote.Reply[httpwire.Answer])) *remote.Ticket {
-			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: &q, Patient: patient, Insistent: r.only != nil, Deliver: deliver})
+			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: &q, Patient: patient, Insistent: r.only != nil, Shared: shared, Deliver: deliver})
 		}
-		if r.only == nil && !r.epoch.Set {
-			a.Relief = func(from *remote.Node) *remote.Node { return c.router.Table().Find(key).Relief(key, from) }
+		if r.only == nil {
+			a.Relief = func(from *remote.Node) *remote.Node { return c.router.Table().Find(q.Key).Relief(q.Key, r.epoch, from) }
 		}
 	}
 	return a, answer

@@ -160,11 +160,7 @@ func (n *Node) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
 
 // onChecked follows the check of a peer's batch.
 func (n *Node) onChecked(a *intake.Arrival) {
-	followed, fresh := n.links.Checked(a)
-	if followed {
-		n.heat.Follow(a.Batch.Requests())
-	}
-	if fresh {
+	if n.links.Checked(a) {
 		n.appeals.ChargeRates(a.From.ID, a.Batch, a.Rated)
 	}
 }

@@ -52,6 +52,9 @@ type Ask[T any] struct {
 	// Relief, unless nil, returns the node for which a question that is still in
 	// from's queue should wait, which may be from. If it returns nil, the question may be hedged.
 	Relief func(from *remote.Node) *remote.Node
+	// Spares, unless nil, reports whether n is to be left alone, although the first node has kept the question for so long.
+	// If all that were asked have refused it, which may pass, that is zero.
+	Spares func(n *remote.Node, kept time.Duration) bool
 	// Accept checks an answer. Calls do not overlap.
 	Accept func(ctx context.Context, n *remote.Node, answer *T) error
 	// SlowerWay, unless nil, reports whether after such a failure the caller gets its proof by other questions.
@@ -280,6 +283,9 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		return true
 	}
 	for ; s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < maxWaiting; s.next++ {
+		if s.sparesAll() {
+			return false
+		}
 		n := s.queue[s.next]
 		if slices.Contains(s.queue[:s.next], n) || s.waitingFor(n) >= 0 || s.passesOver(n) {
 			continue
@@ -399,6 +405,9 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 		return MaxHedgeDelay
 	}
 	if s.move(ctx) {
+		return s.Pace.Delay()
+	}
+	if s.staysPut() {
 		return s.Pace.Delay()
 	}
 	if s.sparing && slices.ContainsFunc(s.waiting, func(a attempt) bool { return a.to.Sending() || remote.Now()-a.sentAt < s.Pace.longest }) {
@@ -552,8 +561,14 @@ func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
 		return
 	}
 	s.named[n] = s.asker.Directory.Referrals(err)
-	for _, hinted := range s.named[n] {
-		if !slices.Contains(s.queue, hinted) {
+	for i, hinted := range s.named[n] {
+		switch {
+		case slices.Contains(s.queue, hinted):
+		case i == 0 && len(s.failures) == 1 && s.round == 0 && s.OfShard && remote.CodeOf(err) == httpwire.Unavailable:
+			// The shard has probably got caches, and the other members would only say the same.
+			s.queue = slices.Insert(s.queue, s.next, hinted)
+			s.asker.Shards.Refresh(hinted)
+		default:
 			s.queue = append(s.queue, hinted)
 		}
 	}

@@ -56,6 +56,41 @@ func (s *asking[T]) spares(n *remote.Node) bool {
 		remote.CodeOf(s.failures[s.queue[0]]) == httpwire.Overloaded && n.Stalling(at)
 }
 
+// sparesAll reports whether the round has nodes left, and Spares them all. Otherwise one that it does not spare comes next.
+// A node that a refusal has named is never spared, nor any once the first round has been refused.
+func (s *asking[T]) sparesAll() bool {
+	var kept time.Duration
+	if s.Spares == nil || len(s.waiting) == 0 && (s.round > 0 || !s.transient || s.next == 0) {
+		return false
+	} else if len(s.waiting) > 0 {
+		kept = remote.Now() - s.waiting[0].sentAt
+	}
+	rest, spared := s.queue[s.next:], false
+	for i, n := range rest {
+		if slices.Contains(s.queue[:s.next], n) || s.waitingFor(n) >= 0 {
+			continue
+		} else if s.isNamed(n) || !s.Spares(n, kept) {
+			copy(rest[1:], rest[:i])
+			rest[0] = n
+			return false
+		}
+		spared = true
+	}
+	return spared
+}
+
+func (s *asking[T]) isNamed(n *remote.Node) bool {
+	for _, named := range s.named {
+		if slices.Contains(named, n) {
+			return true
+		}
+	}
+	return false
+}
+
+// staysPut reports whether the ask can only wait for the nodes that it has asked.
+func (s *asking[T]) staysPut() bool { return len(s.waiting) > 0 && s.sparesAll() }
+
 // affords reports whether another request may be sent, and pays for it.
 func (s *asking[T]) affords(kind retry.Kind) bool {
 	if s.paid = s.credit < 0; !s.paid {

@@ -77,10 +77,14 @@ func (u *unattended[T]) onTimer() {
 		return
 	}
 	var wait time.Duration
-	if u.ctx.Err() == nil && remote.Now()-u.began < u.asker.Timeout && !u.mayBeNearer() {
-		if wait = minHedgeDelay; !u.move(u.ctx) {
-			wait = u.busyFor()
-		}
+	switch {
+	case u.ctx.Err() != nil || remote.Now()-u.began >= u.asker.Timeout:
+	case u.move(u.ctx):
+		wait = minHedgeDelay
+	case u.staysPut():
+		wait = u.Pace.Delay()
+	case !u.mayBeNearer():
+		wait = u.busyFor()
 	}
 	if wait > 0 {
 		u.timer.Reset(wait)

@@ -31,7 +31,7 @@ const (
 	// A shard that turns hot has many readers. If each opened all its connections at
 	// once, the holders would have no time left to supply its caches, and what has been sent
 	// cannot be moved to a cache. So a node gets minWindow requests for the latest epoch
-	// at a time, and more only while replies take less than twice the quickest plus windowSlack.
+	// or a hot shard at a time, and more only while replies take less than twice the quickest plus windowSlack.
 	minWindow   = 3
 	windowSlack = 50 * time.Millisecond
 	// The quickest latency rises by quickestCreep with each reply, since paths change.
@@ -148,7 +148,7 @@ func (q *readQueue) begin() {
 
 // window returns how many requests may be on their way when read is sent.
 func (q *readQueue) window(read *KeyRead, most int) int {
-	if read.Query.Epoch.Set {
+	if read.Query.Epoch.Set && !read.Shared {
 		return most
 	}
 	return min(minWindow+q.widened, most)
@@ -210,9 +210,11 @@ type KeyRead struct {
 	Patient bool
 	// Insistent says that no other node will do.
 	Insistent bool
-	Deliver   func(Reply[httpwire.Answer])
-	ticket    *Ticket
-	queuedAt  time.Duration
+	// Shared says that its shard is hot.
+	Shared   bool
+	Deliver  func(Reply[httpwire.Answer])
+	ticket   *Ticket
+	queuedAt time.Duration
 }
 
 func (r *KeyRead) wanted() bool { return r.ticket.Open() && r.Ctx.Err() == nil }

@@ -56,7 +56,7 @@ func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace
 			order = slices.Insert(order, 0, n)
 		}
 	}
-	if i := slices.IndexFunc(r.former, func(f formerPrimary) bool { return epoch.Set && epoch.N <= f.until }); i >= 0 {
+	if i := slices.IndexFunc(r.former, func(f formerPrimary) bool { return epoch.Set && epoch.N <= f.until }); i >= 0 && !r.sparesMembers() {
 		order = slices.Insert(order, 0, r.former[i].Node)
 		remote.SortByDistance(order[:min(2, len(order))], at)
 	}

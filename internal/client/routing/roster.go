@@ -7,6 +7,8 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file divides the reads of a shard that is hot, or has caches, among its nearest holders.
@@ -19,15 +21,19 @@ const (
 
 	// rosterLife is how long a roster is used before it is drawn up again.
 	rosterLife = 20 * time.Millisecond
-	// Members are left to the shard's writes, and to supplying its caches, once each has sparingCaches.
-	sparingCaches = 2
 
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
 	reach = 4
 	// For warmTime after a shard gets caches, a read goes to no cache but its own, since any other would have to ask that
-	// for the page. It stays with the primary if coldReads more wait for the cache. The stalls of its start are forgotten by then.
+	// for the page. While the members serve too, it stays with the primary if coldReads more wait for the cache. The stalls
+	// of its start are forgotten by then.
 	warmTime, coldReads = 4 * time.Second, 2
+	// A cache that keeps a read for leaveTime is left for a member, unless another cache keeps up. While it is cold, that is for coldLeaveTime,
+	// which is longer than a live one waits for a page.
+	leaveTime, coldLeaveTime = 800 * time.Millisecond, 2500 * time.Millisecond
+	// A member gets no such read while memberReads wait for it.
+	memberReads = 2
 	// A cache keeps its reads through one stall that is shorter than longStall, since its neighbour would have to fetch their pages.
 	longStall = 40 * time.Millisecond
 )
@@ -45,7 +51,8 @@ type roster struct {
 	lagged int // see shares.follow
 	// wide says that only caches serve. Each then has so few pages that it can fetch its neighbours' too. One that
 	// fails keeps its place, so that only its own keys move, half of them to each side.
-	wide bool
+	wide   bool
+	failed int // of those caches
 	// fences cut the keys for the caches. If they are nil, the sample does.
 	fences fences
 	// warmAt is when the caches that serve will have fetched their pages.
@@ -112,6 +119,9 @@ func (r *roster) nearer(strip int, than *remote.Node, at int64) *remote.Node {
 // strays reports whether single reads may leave a serving holder that lags. A few stray reads have a holder
 // ready all the pages that they touch, so each member would do that for the whole shard (journal/hot-shard.md).
 func (r *roster) strays(home int, at int64) bool {
+	if r.wide {
+		return !r.cold(at)
+	}
 	return r.shares == nil && at >= r.warmAt || r.serving[home].SilentFor(time.Duration(at)) > asking.MaxHedgeDelay
 }
 
@@ -156,8 +166,13 @@ func (r *Route) rosterAt(at int64) *roster {
 	// A busy cache seems far, or silent. If that moved the others' keys, they would all fetch more and become busy too.
 	near, caches := sorted[:len(sorted)-len(fresh.far)], fresh.serving[members:]
 	inNearSites := slices.DeleteFunc(slices.Clone(r.Holders[r.members:]), func(n *remote.Node) bool { return !slices.ContainsFunc(near, n.InSiteOf) })
-	if fresh.wide = len(inNearSites)-len(fresh.copying) >= max(1, sparingCaches*r.members); fresh.wide {
+	if fresh.wide = wire.SparesMembers(len(inNearSites)-len(fresh.copying), r.members); fresh.wide {
 		fresh.serving, caches = inNearSites, inNearSites
+		for _, n := range caches {
+			if failed(n) {
+				fresh.failed++
+			}
+		}
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.Holders[:max(1, r.members)]
@@ -213,7 +228,7 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	if (lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second)) && roster.keepsUp(second, at) {
 		first, second = second, first
 	}
-	if roster.cold(at) && len(roster.members) > 0 && !failed(roster.members[0]) && !roster.members[0].Refusing(time.Duration(at)) {
+	if roster.cold(at) && !roster.wide && len(roster.members) > 0 && !failed(roster.members[0]) && !roster.members[0].Refusing(time.Duration(at)) {
 		if primary := roster.members[0]; first.Backlog() > primary.Backlog()+coldReads {
 			first, second = primary, first
 		}
@@ -247,10 +262,36 @@ func (r *Route) sparingMembers(order []*remote.Node) []*remote.Node {
 	return order[:2]
 }
 
+// Spares reports whether a read that a cache has kept for some time is not to go to n as well. Caches are mostly late together,
+// because the members are. Each read that fell on those would make them later, and so bring more (journal/turning-hot.md).
+func (r *Route) Spares(n *remote.Node, kept time.Duration) bool {
+	if !r.cached || len(r.Holders) == 0 {
+		return false
+	}
+	at := int64(remote.Now())
+	roster, patience := r.rosterAt(at), leaveTime
+	if roster.cold(at) {
+		patience = coldLeaveTime
+	}
+	switch {
+	case !roster.wide || 2*roster.failed > len(roster.serving):
+		return false
+	case slices.Contains(roster.members, n):
+		return kept < patience || n.Backlog() >= memberReads
+	case roster.cold(at) && kept > 0 && kept < leaveTime:
+		return true
+	}
+	return kept > 0 && kept < 2*patience && !roster.keepsUp(n, at)
+}
+
+func (r *Route) sparesMembers() bool {
+	return r.cached && wire.SparesMembers(len(r.Holders)-r.members, r.members)
+}
+
 // Relief returns the holder for which a read of key should wait, if it is now in
 // from's queue, or nil if the shard is not hot or that queue is short. The backlog
 // that grew before the caches came thus reaches each as it has room.
-func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
+func (r *Route) Relief(key []byte, epoch httpwire.Optional, from *remote.Node) *remote.Node {
 	at := int64(remote.Now())
 	if len(r.Holders) == 0 || !r.cached && at >= r.hotUntil.Load() {
 		return nil
@@ -258,6 +299,11 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	roster := r.rosterAt(at)
 	strip, holders := roster.stripOf(key), min(reach, len(roster.serving))
 	first, second := roster.able(strip)
+	if roster.wide && slices.Contains(roster.members, from) {
+		return first
+	} else if epoch.Set {
+		return nil
+	}
 	if !roster.strays(roster.home(strip), at) {
 		holders = 1
 	} else if roster.wide {

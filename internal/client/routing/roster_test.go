@@ -1,8 +1,11 @@
 package routing
 
 import (
+	"context"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 const testMembers, testKeys, longQueue = 3, 256, 8 * remote.ShortQueue
@@ -132,7 +136,7 @@ func TestOnlyTheKeysOfAFailedCacheMoveHalfToEachSide(t *testing.T) {
 		if got := firstAsked(r, key); got != want {
 			t.Fatalf("key %d went to holder %d, want %d", key, got, want)
 		}
-		if got := r.Relief([]byte{byte(key)}, r.Holders[failed]); got != r.Holders[want] {
+		if got := r.Relief([]byte{byte(key)}, httpwire.Optional{}, r.Holders[failed]); got != r.Holders[want] {
 			t.Fatalf("a queued read of key %d moved to holder %d, want %d", key, slices.Index(r.Holders, got), want)
 		}
 	}
@@ -178,17 +182,22 @@ func TestRecoveringCachesGetNoReadsWhenTheMembersAreShunned(t *testing.T) {
 func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	r, key := hotRoute(32, 32), []byte{0}
 	caches, overrun := r.Holders[testMembers:], r.Holders[0]
-	if r.Relief(key, caches[0]) != nil {
+	if r.Relief(key, httpwire.Optional{}, caches[0]) != nil {
 		t.Error("a read moved from its own holder's short queue")
 	}
 	for i := range 2 {
-		if got := r.Relief(key, overrun); got != caches[i] {
+		if got := r.Relief(key, httpwire.Optional{}, caches[5]); got != caches[i] {
 			t.Errorf("with %d queues full, a read moved to cache %d", i, slices.Index(caches, got))
 		}
 		caches[i].PretendBacklog(remote.ShortQueue, 0)
 	}
-	if r.Relief(key, overrun) != overrun {
+	if r.Relief(key, httpwire.Optional{}, caches[5]) != caches[5] {
 		t.Error("a read did not stay though no holder near its key had room")
+	}
+	for _, epoch := range []httpwire.Optional{{}, {Set: true, N: 7}} {
+		if r.Relief(key, epoch, overrun) != caches[0] {
+			t.Errorf("a read at %+v stayed with a member, which has the caches to supply", epoch)
+		}
 	}
 	if caches[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != caches[0] {
 		t.Error("a new read left its cache for one that is late too")
@@ -198,16 +207,13 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	}
 }
 
-func TestReadsGoToTheirOwnCacheOrThePrimaryWhileAllAreCold(t *testing.T) {
+func TestReadsGoOnlyToTheirOwnCacheWhileAllAreCold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - remote.Now())
 		r := hotRoute(8, 8)
 		r.roster.Store(nil)
 		r.Holders[testMembers].PretendBacklog(longQueue, 0)
-		if got := firstAsked(r, 0); got != 0 {
-			t.Errorf("while the primary had time, a read went to holder %d", got)
-		}
-		r.Holders[0].PretendBacklog(longQueue, 0)
+		r.Holders[testMembers].PretendSilence(time.Second)
 		if got := firstAsked(r, 0); got != testMembers || !r.Divided() {
 			t.Errorf("at first a read went to holder %d, and Divided() = %v", got, r.Divided())
 		}
@@ -215,6 +221,109 @@ func TestReadsGoToTheirOwnCacheOrThePrimaryWhileAllAreCold(t *testing.T) {
 			t.Errorf("later it went to holder %d", firstAsked(r, 0))
 		}
 	})
+}
+
+func TestAFewColdCachesLeaveTheirReadsToThePrimary(t *testing.T) {
+	r := hotRoute(2, 2)
+	r.roster.Store(nil)
+	r.Holders[testMembers+1].PretendBacklog(longQueue, 0)
+	if got := firstAsked(r, testKeys-1); got != 0 {
+		t.Errorf("while the primary had time, a read went to holder %d", got)
+	}
+}
+
+// readsBeside sends a read to each of 64 caches while some holders keep theirs for a time, and
+// returns how many requests the members got, and how long the slowest read took.
+func readsBeside(t *testing.T, r *Route, keep time.Duration, keeps func(holder int) bool) (toMembers int64, slowest time.Duration) {
+	for i, n := range r.Holders {
+		if n.Connected(0); i >= testMembers && keeps(i) {
+			n.PretendSilence(time.Microsecond)
+		}
+	}
+	k := asking.New(asking.Config{Lifetime: t.Context(), Timeout: 10 * time.Second, Seeds: r.Holders[:1], Shards: noMap{}})
+	var reads sync.WaitGroup
+	var requests atomic.Int64
+	began := remote.Now()
+	for key := 0; key < testKeys; key += 4 {
+		order := r.sparingMembers(r.readOrder([]byte{byte(key)}, httpwire.Optional{}, k.KeyPace))
+		reads.Go(func() {
+			err := asking.Ask[int]{
+				Pace: k.HotKeyPace, Subject: r.SubjectOf([]byte{byte(key)}), Spares: r.Spares,
+				Nodes: func(int) []*remote.Node { return order },
+				Fetch: func(ctx context.Context, n *remote.Node) (*int, error) {
+					holder := slices.Index(r.Holders, n)
+					if holder < testMembers {
+						requests.Add(1)
+					} else if keeps(holder) && !wait.For(ctx, began+keep-remote.Now()) {
+						return nil, ctx.Err()
+					}
+					return new(int), nil
+				},
+				Accept: func(context.Context, *remote.Node, *int) error { return nil },
+			}.Run(t.Context(), k)
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	reads.Wait()
+	return requests.Load(), remote.Now() - began
+}
+
+type noMap struct{}
+
+func (noMap) Refresh(...*remote.Node) {}
+func (noMap) Doubt()                  {}
+
+func TestReadsThatCachesKeepDoNotFallOnTheMembers(t *testing.T) {
+	const caches = 64
+	all, one := func(int) bool { return true }, func(holder int) bool { return holder == testMembers+9 }
+	for name, c := range map[string]struct {
+		cold      bool
+		keep      time.Duration
+		keeps     func(int) bool
+		toMembers bool
+		within    time.Duration
+	}{
+		"all wait for their first pages": {true, 2 * time.Second, all, false, 2 * time.Second},
+		"all are late with an epoch":     {false, 700 * time.Millisecond, all, false, 700 * time.Millisecond},
+		"one has stopped":                {false, time.Hour, one, false, 400 * time.Millisecond},
+		"one has stopped at the start":   {true, time.Hour, one, false, time.Second},
+		"all have stopped":               {false, time.Hour, all, true, time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Hour - remote.Now())
+			r := hotRoute(caches, caches)
+			if c.cold {
+				r.roster.Store(nil)
+			}
+			if toMembers, slowest := readsBeside(t, r, c.keep, c.keeps); toMembers > 0 != c.toMembers || slowest > c.within {
+				t.Errorf("%s: the members got %d requests, and a read took %v; want at most %v", name, toMembers, slowest, c.within)
+			}
+		})
+	}
+}
+
+func TestReadsThatWaitForOneCacheLeaveTurnsForTheOthers(t *testing.T) {
+	r := hotRoute(8, 8)
+	var strips fences
+	for key := 1; key < testKeys; key++ {
+		strips = append(strips, []byte{byte(key)})
+	}
+	r.strips.fences.Store(&strips)
+	k, begun := asking.New(asking.Config{Lifetime: t.Context(), Timeout: time.Hour}), map[byte]int{}
+	for _, key := range []byte{0, 128} {
+		for range 10_000 {
+			k.Enter(t.Context(), r.SubjectOf([]byte{key}), func(_ asking.Permit, err error) {
+				if err == nil {
+					begun[key]++
+				}
+			})
+		}
+	}
+	if begun[128] < 1000 {
+		t.Errorf("beside %d reads that wait for the first cache, %d of another's could begin", begun[0], begun[128])
+	}
 }
 
 func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {
@@ -289,7 +398,7 @@ func TestASilentMemberShedsAllItsKeys(t *testing.T) {
 					if r.hotUntil.Store(math.MaxInt64); firstAsked(r, key) == silent {
 						asked++
 					}
-					if r.Relief([]byte{byte(key)}, member) == member {
+					if r.Relief([]byte{byte(key)}, httpwire.Optional{}, member) == member {
 						queued++
 					}
 				}

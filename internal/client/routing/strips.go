@@ -32,6 +32,23 @@ const (
 type strips struct {
 	fences atomic.Pointer[fences]
 	dueAt  atomic.Int64 // zero until the first read, which may be the only one
+	lanes  atomic.Pointer[lanes]
+}
+
+// lanes divide the reads of a shard by their keys, so that those which wait for one cache do not take all the turns.
+type lanes [64]asking.Subject
+
+// SubjectOf returns what a read of key waits its turn by.
+func (r *Route) SubjectOf(key []byte) *asking.Subject {
+	f := r.strips.fences.Load()
+	if f == nil || !r.cached {
+		return &r.Reads
+	}
+	if r.strips.lanes.Load() == nil {
+		r.strips.lanes.CompareAndSwap(nil, new(lanes))
+	}
+	all := r.strips.lanes.Load()
+	return &all[f.part(key, len(all))]
 }
 
 // fences are the keys at which a shard's strips start, but for the first.

@@ -13,6 +13,9 @@ func init() { register(230, &WantPages{}, &SuppliedPages{}, &Upcoming{}) }
 // MaxPageWants bounds WantPages.Wants.
 const MaxPageWants = 512
 
+// SparesMembers reports whether a shard has so many caches that readers leave its members to its writes, and to supplying those.
+func SparesMembers(caches, members int) bool { return caches >= max(1, 2*members) }
+
 // A StateName names one state of a shard. Its Data decides the pages, and the rest says where to find them.
 type StateName struct {
 	Shard uint32
@@ -113,6 +116,8 @@ type Supply struct {
 	Pages  []ProvenPage
 	Value  []byte
 	Fences [][]byte // at which the strips start, the first included
+	// Sought comes with Fences. It has the stretches that readers have been asking the members for all over.
+	Sought []KeyRange
 }
 
 // Walk implements codec.Walker.
@@ -123,6 +128,9 @@ func (s *Supply) Walk(c *codec.C) {
 	codec.List(c, &s.Pages)
 	c.Bytes(&s.Value)
 	codec.Each(c, &s.Fences, (*codec.C).Bytes)
+	if codec.List(c, &s.Sought); len(s.Sought) > MaxStrips {
+		c.Fail("more stretches are sought than a shard has strips")
+	}
 }
 
 // SuppliedPages answers the WantPages with the same ID, with one Supply for each want.

@@ -75,6 +75,7 @@ type Cache struct {
 	sources   map[wire.Peer]*source
 	usual     time.Duration // from a request to the pages that it brought
 	lateAt    time.Duration // see late
+	fedUntil  time.Duration // some source counts as being at work for the cache until then
 	lastID    uint64
 	due       time.Duration
 
@@ -173,7 +174,7 @@ func (c *Cache) Assign(m *wire.Assignment) {
 
 // shardFor returns the Shard of a state. Both halves of a split go on from the pages of the whole.
 func (c *Cache) shardFor(state *wire.ShardState) *Shard {
-	s := &Shard{Route: state.Route(), Traffic: new(Traffic), following: &following{staleFences: true}}
+	s := &Shard{Route: state.Route(), Traffic: new(Traffic), following: &following{staleFences: true, namedAt: c.env.Now()}}
 	s.homeList = homesOf(&s.Route)
 	old := c.ShardOf(state.Lo)
 	switch {

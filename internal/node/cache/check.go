@@ -154,10 +154,14 @@ func (c *Cache) take(r *reply) error {
 	for i, n := range a.needs {
 		supply := &r.supplies[i]
 		if s := c.ShardOf(n.keys.Lo); n.kind == wire.WantsStrips && len(supply.Fences) > 0 && s != nil && s.stripsNeed == n {
+			if s.sought = nil; s.fences == nil { // Later, the cache's own readers say more.
+				s.sought = supply.Sought
+			}
 			if !s.setFences(supply.Fences) {
 				return errUnasked
 			}
 			c.end(n, true)
+			c.fill(s)
 		} else if len(supply.Value) > 0 {
 			c.values.put(n.hash, supply.Value, c.age.Load())
 			c.usedBytes += int64(len(supply.Value))
@@ -214,6 +218,7 @@ func (c *Cache) noteWork(r *reply, now time.Duration) bool {
 	working := now < src.emptyFrom+comingPatience && slices.ContainsFunc(r.supplies, func(s wire.Supply) bool { return s.Coming || len(s.Pages) > 0 })
 	if working {
 		src.workingUntil = now + c.stretched(emptyPatience)
+		c.fedUntil = src.workingUntil
 	}
 	return working
 }
@@ -246,7 +251,7 @@ func (c *Cache) install(s *state, entries []*entry) {
 	}
 	c.heldBytes.Store(c.usedBytes)
 	for _, sh := range c.shards() {
-		if slices.Contains(sh.earlier, s) {
+		if c.noteFilled(sh); slices.Contains(sh.earlier, s) {
 			c.follow(sh, sh.latest, pageList(nil).with(entries))
 		} else if s == sh.latest && sh.upcoming != nil {
 			c.follow(sh, sh.upcoming, pageList(nil).with(entries))

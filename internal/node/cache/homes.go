@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -47,8 +48,10 @@ type following struct {
 	upcoming     *state   // nil unless the primary has told of one since
 	fences       [][]byte
 	shown        atomic.Pointer[[][]byte] // the same, for readers
+	sought       []wire.KeyRange          // as the source of the fences said
 	missedStrips int
-	filled       bool // it has had all the strips that it owns
+	filled       bool          // it has had all the strips that it owns
+	namedAt      time.Duration // when the node came to cache the shard, until it has logged its first pages
 	stripsNeed   *need
 	staleFences  bool
 }

@@ -58,6 +58,8 @@ type waiter struct {
 	state *state // of that name, once the loop has it
 	key   []byte
 	done  chan struct{}
+	// outwaited, once it is done, says that its time ran out while the page was on its way.
+	outwaited bool
 }
 
 func (c *Cache) release(w *waiter) {
@@ -152,7 +154,7 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 	var n *need
 	if sh.fences != nil && !c.isOld(&s.name) && c.readsAhead(sh, s, key, base == nil && (owned || direct)) {
 		if n = c.needRange(s, sh.strip(sh.stripOf(key)), direct); base == nil && owned {
-			if sh.missedStrips++; sh.missedStrips == homeMisses {
+			if sh.missedStrips++; sh.missedStrips == 1 || sh.missedStrips == homeMisses {
 				c.fill(sh)
 			}
 		}
@@ -179,26 +181,47 @@ func (c *Cache) readsAhead(sh *Shard, s *state, key []byte, first bool) bool {
 	return *misses == strayMisses
 }
 
-// After homeMisses in different strips, the readers are not all after one key.
-const homeMisses = 3
+// After homeMisses in different strips, the readers are not all after one key. A cache that owns at most fewStrips
+// does not wait for that, since its first readers may all be waiting for one, and keep the others out.
+const homeMisses, fewStrips = 3, 4
 
-// fill fetches all the strips that the cache owns, before they are read, once some have been missed.
+// fill fetches the strips that the cache owns before they are read: those that are sought, and all once some have been missed.
 func (c *Cache) fill(sh *Shard) {
-	if sh.missedStrips < homeMisses || sh.filled || c.full {
+	if sh.missedStrips+len(sh.sought) == 0 || sh.filled || c.full {
 		return
 	}
-	sh.filled = true
-	for i := range sh.fences {
-		keys := sh.strip(i)
-		if !sh.owns(c.cfg.Self, i) {
-			continue
-		}
-		if !slices.ContainsFunc(c.states, func(s *state) bool { return s.list().find(keys.Lo) != nil }) {
-			if sh.filled = false; sh.latest.rangeWith(keys.Lo, false) == nil {
-				c.needRange(sh.latest, keys, false).early = true
-			}
+	for _, keys := range c.lackedStrips(sh) {
+		if sh.latest.rangeWith(keys.Lo, false) == nil {
+			c.needRange(sh.latest, keys, false).early = true
 		}
 	}
+}
+
+// lackedStrips returns those that fill is for, and that no state has.
+func (c *Cache) lackedStrips(sh *Shard) (lacked []wire.KeyRange) {
+	for i := range sh.fences {
+		keys := sh.strip(i)
+		if sh.owns(c.cfg.Self, i) && !slices.ContainsFunc(c.states, func(s *state) bool { return s.list().find(keys.Lo) != nil }) {
+			lacked = append(lacked, keys)
+		}
+	}
+	if sh.missedStrips >= homeMisses || sh.missedStrips > 0 && len(lacked) <= fewStrips {
+		return lacked
+	}
+	return slices.DeleteFunc(lacked, func(keys wire.KeyRange) bool {
+		return !slices.ContainsFunc(sh.sought, func(r wire.KeyRange) bool { return r.Overlaps(keys.Lo, keys.Hi) })
+	})
+}
+
+// noteFilled follows the coming of pages.
+func (c *Cache) noteFilled(sh *Shard) {
+	if sh.filled || sh.namedAt == 0 && sh.missedStrips < homeMisses || sh.missedStrips+len(sh.sought) == 0 || len(c.lackedStrips(sh)) > 0 {
+		return
+	}
+	if sh.filled = sh.missedStrips >= homeMisses; sh.namedAt != 0 {
+		c.env.Log().Info("a cache has its first pages", "shard", sh.Shard, "home", slices.Contains(sh.homeList, c.cfg.Self), "after_ms", (c.env.Now() - sh.namedAt).Milliseconds())
+	}
+	sh.namedAt = 0
 }
 
 // lacksValue reports whether key has a record in e whose value is nowhere at hand.
@@ -266,6 +289,8 @@ func (c *Cache) end(n *need, met bool) {
 		if met && n.kind == wire.WantsPages {
 			c.await(w)
 		} else {
+			now := c.env.Now()
+			w.outwaited = !met && !n.refused && now >= n.began+needLife && now < c.fedUntil
 			c.release(w)
 		}
 	}

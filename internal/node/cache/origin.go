@@ -47,8 +47,8 @@ type origin interface {
 	value(key []byte) ([]byte, error)
 	// open gives each page its opening.
 	open(pages []*wire.ProvenPage) error
-	// fences returns where the strips start, or nil.
-	fences() [][]byte
+	// fences returns where the strips start, or nil, and the stretches that are sought.
+	fences() ([][]byte, []wire.KeyRange)
 }
 
 // A Replica is one state of a shard that the node holds.
@@ -57,6 +57,8 @@ type Replica struct {
 	commitment.State
 	// Failed is told of an error in reading a sealed state. It is nil if the state is not sealed.
 	Failed func(error)
+	// Sought, unless nil, reports whether a slot was read while the shard was last hot.
+	Sought func(slot uint32) bool
 }
 
 type replicaOrigin struct {
@@ -207,7 +209,9 @@ func (o *replicaOrigin) open(pages []*wire.ProvenPage) error {
 	return nil
 }
 
-func (o *replicaOrigin) fences() [][]byte { return StripsOf(o.Version) }
+func (o *replicaOrigin) fences() ([][]byte, []wire.KeyRange) {
+	return StripsOf(o.Version), soughtIn(&o.Replica)
+}
 
 // StripsOf returns the keys at which a state's strips start.
 func StripsOf(v *store.Version) [][]byte {
@@ -219,10 +223,18 @@ func StripsOf(v *store.Version) [][]byte {
 	return fences
 }
 
+// OwnerIn returns which of a shard's caches owns key, by the strips of a state.
+func OwnerIn(v *store.Version, caches []wire.Peer, key []byte) wire.Peer {
+	pages := v.SlotsUsed()
+	strips := min(pages, maxStrips)
+	return caches[((v.PageOf(key)+1)*strips-1)/pages*len(caches)/strips]
+}
+
 type cacheOrigin struct {
 	cache  *Cache
 	pages  pageList
 	strips [][]byte
+	sought []wire.KeyRange
 }
 
 func (o *cacheOrigin) place(key []byte) (place, bool) {
@@ -292,4 +304,4 @@ func (o *cacheOrigin) open(pages []*wire.ProvenPage) error {
 	return nil
 }
 
-func (o *cacheOrigin) fences() [][]byte { return o.strips }
+func (o *cacheOrigin) fences() ([][]byte, []wire.KeyRange) { return o.strips, o.sought }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -21,6 +22,9 @@ const maxWaiters = 1 << 13
 
 // ErrMissing means that the cache could not get a page or a value in time.
 var ErrMissing = errors.New("the cache could not get the page")
+
+// ErrComing is an ErrMissing for a page that is on its way from members who are short of time.
+var ErrComing = fmt.Errorf("%w in time", ErrMissing)
 
 // A Cut is a shard at a sealed epoch. Its Top has been checked for its range and data against the epoch's root (R15).
 type Cut struct {
@@ -89,24 +93,29 @@ const longestWait = 3 * needLife
 
 // A Wait ends when a fetch does, in success or not. The zero Wait has ended.
 type Wait struct {
-	done  chan struct{}
-	cache *Cache
+	waiter *waiter
+	cache  *Cache
 }
 
-// Wait blocks until then, which is a few seconds at most.
-func (w Wait) Wait() {
-	for waited := time.Duration(0); w.done != nil && waited < longestWait; waited += time.Millisecond {
+// Wait blocks until then, which is a few seconds at most. It returns the error for what is still missing.
+func (w Wait) Wait() (ifMissing error) {
+	for waited := time.Duration(0); w.waiter != nil && waited < longestWait; {
 		select {
-		case <-w.done:
-			return
+		case <-w.waiter.done:
+			if w.waiter.outwaited {
+				return ErrComing
+			}
+			return ErrMissing
 		default:
 		}
-		if within := w.cache.cfg.Within; within != nil {
-			within(longestWait, func() { <-w.done })
-			return
+		if within := w.cache.cfg.Within; within == nil {
+			w.cache.env.Sleep(time.Millisecond)
+			waited += time.Millisecond
+		} else if !within(longestWait, func() { <-w.waiter.done }) {
+			break
 		}
-		w.cache.env.Sleep(time.Millisecond)
 	}
+	return ErrMissing
 }
 
 // Fetch has the cache get what Look lacks.
@@ -123,7 +132,7 @@ func (c *Cache) Fetch(cut *Cut, key []byte) Wait {
 	if first {
 		c.env.Post(c.takeInbox)
 	}
-	return Wait{w.done, c}
+	return Wait{w, c}
 }
 
 // opening returns e's whole opening under a cut, with the A's in room.
@@ -170,9 +179,9 @@ func (r *reader) entry(key []byte) (*entry, error) {
 	}
 	e := r.cache.entryOf(&r.cut.StateName, key)
 	if e == nil {
-		r.cache.Fetch(r.cut, key).Wait()
+		err := r.cache.Fetch(r.cut, key).Wait()
 		if e = r.cache.entryOf(&r.cut.StateName, key); e == nil {
-			r.err = ErrMissing
+			r.err = err
 			return nil, r.err
 		}
 	}
@@ -227,7 +236,7 @@ func (r *reader) EachValue(records []page.Record, yield func(value []byte) bool)
 			for _, next := range records[i+1 : min(len(records), i+valuesAhead)] {
 				r.cache.Fetch(r.cut, next.Key)
 			}
-			wait.Wait()
+			_ = wait.Wait()
 			v, ok = value(records[i].Key)
 		}
 		if !ok {

@@ -42,7 +42,7 @@ func (s *supplier) origin(i int, name *wire.StateName, key []byte) (o origin, er
 	c := s.cache
 	var r Replica
 	if told := s.told.find(name); s.cached[i] != nil {
-		o = &cacheOrigin{c, c.find(name).list(), s.cached[i].strips}
+		o = &cacheOrigin{c, c.find(name).list(), s.cached[i].strips, s.cached[i].sought}
 	} else if told != nil && name.Epoch == wire.NoEpoch {
 		o = s.replica(told.Replica)
 	} else if name.Epoch == wire.NoEpoch {
@@ -120,7 +120,7 @@ func (s *supplier) supply(i int, o origin, w *wire.PageWant, supply *wire.Supply
 	_, held := o.place(w.Keys.Lo)
 	switch {
 	case w.Kind == wire.WantsStrips:
-		supply.Fences = o.fences()
+		supply.Fences, supply.Sought = o.fences()
 	case !held && s.cached[i] == nil:
 		return errNotHeld
 	case !held:

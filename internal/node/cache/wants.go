@@ -20,8 +20,6 @@ const (
 	holdTime = 150 * time.Millisecond
 	// maxSupplying bounds the requests that are held or being answered. It is more than all the caches of a shard send one home.
 	maxSupplying = 512
-	// A read gives way to caches for up to giveWayTime, and looks again after each giveWayStep.
-	giveWayTime, giveWayStep = 100 * time.Millisecond, 20 * time.Millisecond
 )
 
 // behindTimes has for how long a lane may be busy without a break before the node is behind. Each state's openings come in one burst.
@@ -116,7 +114,13 @@ func (c *Cache) answer(h *heldWant) {
 	if h.until = c.env.Now() + holdTime; c.desks[in].jobs >= c.env.Cores() {
 		c.reassure(h)
 	}
-	c.desks[in].waiting = append(c.desks[in].waiting, h)
+	d, place := &c.desks[in], len(c.desks[in].waiting)
+	// Whole pages go in key order. Some caches are then ready early, and their readers' backlog is
+	// cleared while the others wait. In turns, all would be ready only at the end.
+	for in == wholeLane && place > 0 && bytes.Compare(h.m.Wants[0].Keys.Lo, d.waiting[place-1].m.Wants[0].Keys.Lo) < 0 {
+		place--
+	}
+	d.waiting = slices.Insert(d.waiting, place, h)
 	c.startSupply(in)
 }
 
@@ -140,10 +144,13 @@ func (c *Cache) startSupply(in lane) {
 			c.env.Send(h.from, reply)
 			c.startSupply(in)
 			// Only the end of a job shows that the others will have their turn.
-			for len(d.waiting) > 0 && c.env.Now() >= d.waiting[0].until {
-				c.putOff(d.waiting[0])
-				d.waiting = slices.Delete(d.waiting, 0, 1)
-			}
+			d.waiting = slices.DeleteFunc(d.waiting, func(h *heldWant) bool {
+				due := c.env.Now() >= h.until
+				if due {
+					c.putOff(h)
+				}
+				return due
+			})
 		})
 	}
 	if d.jobs == 0 {
@@ -178,7 +185,7 @@ func (c *Cache) supplierFor(h *heldWant) (*supplier, *wire.SuppliedPages) {
 		if sh == nil {
 			continue
 		}
-		s.cached[i] = &cacheOrigin{cache: c, strips: sh.fences}
+		s.cached[i] = &cacheOrigin{cache: c, strips: sh.fences, sought: sh.sought}
 		// A need that has only run out of time is made anew by the next request.
 		reply.Supplies[i].Refused = n == nil || n.refused
 		reply.Supplies[i].Coming = slices.ContainsFunc(sh.Members, func(p wire.Peer) bool { return c.env.Now() < c.source(p).workingUntil })
@@ -191,14 +198,5 @@ func (c *Cache) Behind() bool {
 	return c != nil && c.behindAt.Load() != int64(never) && int64(c.env.Now()) >= c.behindAt.Load()
 }
 
-// GiveWay has a read of a shard with caches wait a little while the node is behind with those, and reports whether that is over.
-// A member's cold read costs as much as sending the page to a cache, which would answer all its readers. Never on the loop.
-func (c *Cache) GiveWay() bool {
-	for waited := time.Duration(0); c.Behind(); waited += giveWayStep {
-		if waited == giveWayTime {
-			return false
-		}
-		c.env.Sleep(giveWayStep)
-	}
-	return true
-}
+// Sleep is the node's, for its readers.
+func (c *Cache) Sleep(d time.Duration) { c.env.Sleep(d) }

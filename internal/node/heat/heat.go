@@ -23,8 +23,17 @@ import (
 // overrunLogGap is the least time between two lines about an overrun.
 const overrunLogGap = 10 * time.Second
 
-// A shard has a part in an overrun with one in overrunShare of the hot shards' reads.
-const overrunShare = 8
+const (
+	// Hot shards overrun a crowded node if their reads are overrunWork of its work. That goes by time, since
+	// a read of a cold page costs as much as five writes. Reads that are held back keep a little more.
+	overrunWork = 0.2
+	// A shard has a part in that with one in overrunShare of the hot shards' reads.
+	overrunShare = 8
+	// It must also have had floodReads without cooling, which is more than its usual readers send at once after a stall.
+	// A node that starts has kept them waiting for all their patience, and meets that backlog until backlogTime after its checks.
+	floodReads, startingFloodReads = 128, 2048
+	backlogTime                    = 10 * time.Second
+)
 
 // Reads is the read path, as far as it is measured from here. See reads.Service.
 type Reads interface {
@@ -45,37 +54,39 @@ type Config struct {
 	Shards  *shards.Table
 	Reads   Reads
 	// These are as in node.Config, and may be nil.
-	Crowded func() (held, crowded bool)
+	Crowded func() (held bool, share float64)
 	Busy    func() float64
+	// Starting reports whether the node has yet to check some of its shards.
+	Starting func() bool
 }
 
 // A Gauge has the node's traffic at the last pulse.
 type Gauge struct {
-	env     machine.Env
-	session *session.Session
-	shards  *shards.Table
-	reads   Reads
-	crowded func() (held, crowded bool)
-	busy    func() float64
+	env      machine.Env
+	session  *session.Session
+	shards   *shards.Table
+	reads    Reads
+	crowded  func() (held bool, share float64)
+	busy     func() float64
+	starting func() bool
 
 	at    time.Duration
 	taken uint64             // the writes that the node had taken by then
 	epoch map[uint32]uint64  // reads by shard since the last report of health
 	rates map[uint32]float64 // reads a second of the shards that are hot or have caches
-
-	// The writes that came in batches, in this epoch and the last. They come in bursts.
-	followed, followedBefore uint64
+	runs  map[uint32]uint64  // the reads of each since it has been so
 
 	held           bool // reads were held back before the last pulse
 	overrun        []uint32
 	looksLeft      int // at a surge
 	lookAt, heedAt time.Duration
+	backlogUntil   time.Duration
 	quietUntil     time.Duration // when an overrun may next be logged
 }
 
 // New returns the Gauge of a node that nobody has read.
 func New(c Config) *Gauge {
-	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy}
+	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy, starting: c.Starting}
 }
 
 // Held reports whether readers had lately been held back at the last pulse.
@@ -87,21 +98,18 @@ func (h *Gauge) Overrun() bool { return len(h.overrun) > 0 }
 // Any reports whether some shard was much read at the last pulse.
 func (h *Gauge) Any() bool { return len(h.rates) > 0 }
 
-// Follow counts writes that have come in another primary's batch.
-func (h *Gauge) Follow(writes int) { h.followed += uint64(writes) }
-
 // Unmeasured returns how many of all the writes that the node has taken came after the last measurement.
 func (h *Gauge) Unmeasured(taken uint64) uint64 { return taken - h.taken }
 
 // TakeEpoch returns the reads of each shard since the last call.
 func (h *Gauge) TakeEpoch() (reads map[uint32]uint64) {
 	reads, h.epoch = h.epoch, nil
-	h.followed, h.followedBefore = 0, h.followed
 	return reads
 }
 
-// A surge is measured at once, and then surgeLooks times more, surgeGap apart. The next is heeded after surgeRest.
-const surgeLooks, surgeGap, surgeRest = 2, 80 * time.Millisecond, time.Second
+// A surge is measured at once, and then up to surgeLooks times more, surgeGap apart, while a hot shard has no caches.
+// The next is heeded after surgeRest.
+const surgeLooks, surgeGap, surgeRest = 12, 80 * time.Millisecond, time.Second
 
 // Surge tells that some shard has begun to be read much. Pulses may be seconds apart.
 func (h *Gauge) Surge() {
@@ -124,7 +132,15 @@ func (h *Gauge) Tick(taken uint64) {
 		if h.looksLeft, h.lookAt = h.looksLeft-1, now+surgeGap; now > h.at {
 			h.measure(taken)
 		}
+		if h.looksLeft < surgeLooks && !slices.ContainsFunc(slices.Collect(maps.Keys(h.rates)), h.lacksCaches) {
+			h.looksLeft = 0
+		}
 	}
+}
+
+func (h *Gauge) lacksCaches(shard uint32) bool {
+	s := h.shards.Get(shard)
+	return s != nil && len(s.State().Caches) == 0
 }
 
 // Pulse is given the same, and reports whether it was time to measure.
@@ -144,10 +160,9 @@ func (h *Gauge) measure(taken uint64) {
 	if h.epoch == nil {
 		h.epoch = map[uint32]uint64{}
 	}
-	work := float64(taken-h.taken) + float64(max(h.followed, h.followedBefore))*elapsed.Seconds()/h.session.Interval().Seconds()
-	rates, hotReads, cachedReads := map[uint32]float64{}, 0.0, 0.0
+	rates, runs, allReads, hotReads, cachedReads := map[uint32]float64{}, map[uint32]uint64{}, 0.0, 0.0, 0.0
 	for shard, count := range counts {
-		h.epoch[shard], work = h.epoch[shard]+count, work+float64(count)
+		h.epoch[shard], allReads = h.epoch[shard]+count, allReads+float64(count)
 		if h.reads.Hot(shard) {
 			hotReads += float64(count)
 		}
@@ -156,16 +171,22 @@ func (h *Gauge) measure(taken uint64) {
 			cachedReads += float64(count)
 		}
 		if h.reads.Hot(shard) || s != nil && len(s.State().Caches) > 0 {
-			rates[shard] = float64(count) / elapsed.Seconds()
+			rates[shard], runs[shard] = float64(count)/elapsed.Seconds(), h.runs[shard]+count
 		}
 	}
-	var crowded bool
+	var share float64
 	if h.crowded != nil {
-		h.held, crowded = h.crowded()
+		h.held, share = h.crowded()
 	}
-	// Caches relieve a node only of shards that make most of its work. Being
-	// held back may keep their reads below the node's writes.
-	overrun, busy := crowded && 2*hotReads > work || len(h.overrun) > 0 && h.held, 0.0
+	// Caches relieve a node only of shards that make much of its work.
+	overruns := func(reads float64) bool { return share*reads > overrunWork*allReads }
+	overrun, busy, flood := overruns(hotReads) || len(h.overrun) > 0 && h.held, 0.0, uint64(floodReads)
+	if h.starting() {
+		h.backlogUntil = now + backlogTime
+	}
+	if now < h.backlogUntil {
+		flood = startingFloodReads
+	}
 	if h.busy != nil && len(rates) > 0 {
 		busy = min(1, h.busy())
 	}
@@ -173,16 +194,14 @@ func (h *Gauge) measure(taken uint64) {
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {
 		rate, last := rates[number], h.rates[number]
-		if job := h.reads.Warm(number); job != nil {
-			h.env.Go(machine.Upkeep, job, nil)
-		}
+		h.warm(number)
 		if last == 0 && (h.looksLeft == surgeLooks || now >= h.heedAt) {
 			continue
 		}
 		report := wire.Heat{Shard: number, ReadsPerSecond: uint32(max(rate, (rate+last)/2)), BusyPercent: uint8(100 * busy), Refusing: h.reads.TakeRefusing(number)}
 		// The reads that the node serves as a cache do not make one of its own shards the culprit.
-		culprit := h.shards.Get(number) == nil || cachedReads == 0 || 2*(hotReads-cachedReads) > work-cachedReads || slices.Contains(before, number)
-		if report.Overrun = overrun && culprit && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
+		culprit := h.shards.Get(number) == nil || cachedReads == 0 || overruns(hotReads-cachedReads) || slices.Contains(before, number)
+		if report.Overrun = overrun && culprit && runs[number] >= flood && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, number)
 		}
 		r.Heat = append(r.Heat, report)
@@ -192,8 +211,18 @@ func (h *Gauge) measure(taken uint64) {
 		h.quietUntil = now + overrunLogGap
 	}
 	h.fillValues()
-	h.at, h.taken, h.rates = now, taken, rates
+	h.at, h.taken, h.rates, h.runs = now, taken, rates, runs
 	h.reads.KeepHot(h.held && len(h.overrun) > 0)
+}
+
+// warm has the values of a hot shard fetched, unless its caches are to serve them.
+func (h *Gauge) warm(shard uint32) {
+	if s := h.shards.Get(shard); s == nil || wire.SparesMembers(len(s.State().Caches), len(s.State().Members)) {
+		return
+	}
+	if job := h.reads.Warm(shard); job != nil {
+		h.env.Go(machine.Upkeep, job, nil)
+	}
 }
 
 // From aheadReads a second, a shard's readers ask for most of its slots within 100 ms.

@@ -8,56 +8,83 @@ import (
 	"github.com/shardroot/shardroot/internal/node/peers"
 )
 
-// hotReads is a read path in which shard 0 is hot, and gets 1,000 reads between two pulses.
+// hotReads is a read path in which shard 0 is hot, and gets some of all the reads between two looks.
 type hotReads struct {
 	Reads
-	crowded bool
+	hot, others uint64
+	share       float64 // of the node's work, if they crowd it
+	starting    bool
 }
 
-func (*hotReads) TakeReadCounts(time.Duration) map[uint32]uint64 { return map[uint32]uint64{0: 1000} }
-func (*hotReads) Hot(uint32) bool                                { return true }
-func (*hotReads) KeepHot(bool)                                   {}
-func (*hotReads) TakeRefusing(uint32) bool                       { return false }
-func (*hotReads) Warm(uint32) func()                             { return nil }
-
-func TestAShardOverrunsANodeOnlyIfItsReadsAreMostOfTheWork(t *testing.T) {
-	n, reads := nodetest.New(t), new(hotReads)
+func newGauge(t *testing.T, reads *hotReads) (*nodetest.Node, *Gauge) {
+	n := nodetest.New(t)
 	n.Serve(nodetest.State(0, 2))
-	h := New(Config{
-		Env: n.Env, Session: n.Session, Shards: n.Shards, Reads: reads, Crowded: func() (_, _ bool) { return false, reads.crowded },
+	n.Serve(nodetest.State(1, 2))
+	return n, New(Config{
+		Env: n.Env, Session: n.Session, Shards: n.Shards, Reads: reads,
+		Crowded: func() (bool, float64) { return false, reads.share }, Starting: func() bool { return reads.starting },
 	})
-	taken := uint64(0)
+}
+
+func (r *hotReads) TakeReadCounts(time.Duration) map[uint32]uint64 {
+	return map[uint32]uint64{0: r.hot, 1: r.others}
+}
+
+func (*hotReads) Hot(shard uint32) bool    { return shard == 0 }
+func (*hotReads) KeepHot(bool)             {}
+func (*hotReads) TakeRefusing(uint32) bool { return false }
+func (*hotReads) Warm(uint32) func()       { return nil }
+
+func TestAShardOverrunsANodeOnlyIfItsReadsAreMuchOfTheWork(t *testing.T) {
+	reads, taken := &hotReads{hot: 1000}, uint64(0)
+	n, h := newGauge(t, reads)
 	for i, step := range []struct {
-		crowded  bool
-		writes   uint64
+		share    float64
+		others   uint64
 		reported int
 		overrun  bool
-	}{{true, 0, 0, false}, {false, 0, 1, false}, {true, 2000, 1, false}, {true, 0, 1, true}} {
-		n.Time, taken, reads.crowded = n.Time+peers.PulseInterval, taken+step.writes, step.crowded
+	}{{1, 0, 0, false}, {0, 0, 1, false}, {0.1, 0, 1, false}, {0.6, 3000, 1, false}, {0.3, 200, 1, true}} {
+		n.Time, taken, reads.share, reads.others = n.Time+peers.PulseInterval, taken+2500, step.share, step.others
 		if !h.Pulse(taken) || len(n.Session.Report().Heat) != step.reported || h.Overrun() != step.overrun {
 			t.Errorf("pulse %d, %+v: reported %+v; overrun: %v", i, step, n.Session.Report().Heat, h.Overrun())
 		}
 	}
-	if h.Pulse(taken) || h.TakeEpoch()[0] != 4000 {
+	if h.Pulse(taken) || h.TakeEpoch()[0] != 5000 {
 		t.Error("a pulse that came at once was measured")
 	}
 }
 
-func TestASurgeIsReportedWithoutWaitingForPulses(t *testing.T) {
-	n := nodetest.New(t)
-	n.Serve(nodetest.State(0, 2))
-	h := New(Config{Env: n.Env, Session: n.Session, Shards: n.Shards, Reads: new(hotReads), Crowded: func() (_, _ bool) { return false, true }})
+// surge returns how long it takes from one to an overrun, or an hour.
+func surge(n *nodetest.Node, h *Gauge) time.Duration {
 	n.Time += time.Hour
 	began := n.Time
-	for h.Surge(); !h.Overrun() && h.Due() < began+time.Hour; h.Tick(0) {
+	for h.Surge(); !h.Overrun(); h.Tick(0) {
+		if h.Due() > began+time.Hour {
+			return time.Hour
+		}
 		n.Time = h.Due()
 	}
-	if took := n.Time - began; !h.Overrun() || took != surgeGap {
-		t.Errorf("after %v overrun is %v, want true after %v", took, h.Overrun(), surgeGap)
-	}
-	n.Time = h.Due()
-	h.Tick(0)
-	if h.Surge(); h.Due() < began+time.Hour {
-		t.Error("another surge was heeded at once")
+	return n.Time - began
+}
+
+func TestASurgeIsReportedWithoutWaitingForPulses(t *testing.T) {
+	for _, c := range []struct {
+		reads hotReads
+		want  time.Duration
+	}{
+		{hotReads{hot: 1000, share: 1}, surgeGap},
+		{hotReads{hot: 30, share: 1}, 4 * surgeGap}, // The node is slow.
+		{hotReads{hot: 1000, share: 1, starting: true}, 2 * surgeGap},
+		{hotReads{hot: 100, share: 1, starting: true}, time.Hour}, // That may be a backlog.
+		{hotReads{hot: 1000}, time.Hour},
+	} {
+		n, h := newGauge(t, &c.reads)
+		if took := surge(n, h); took != c.want {
+			t.Errorf("%+v: an overrun after %v, want %v", c.reads, took, c.want)
+		}
+		heeded := h.heedAt
+		if h.Surge(); h.heedAt != heeded {
+			t.Error("another surge was heeded at once")
+		}
 	}
 }

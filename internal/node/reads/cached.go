@@ -156,8 +156,8 @@ func (s *Service) lookInCache(waits patience, c *cachedKey, epoch uint64, key []
 func (s *Service) awaitCache(wanted []wantedSlot, lookups []proving.Lookup) {
 	for i := range wanted {
 		if w := &wanted[i]; w.err == nil && w.cached.missed {
-			if w.cached.wait.Wait(); !s.cfg.Cache.Look(w.cached.cut, lookups[i].Key, &w.cached.Found) {
-				w.err = cache.ErrMissing
+			if err := w.cached.wait.Wait(); !s.cfg.Cache.Look(w.cached.cut, lookups[i].Key, &w.cached.Found) {
+				w.err = err
 			}
 		}
 	}
@@ -187,7 +187,7 @@ func (s *Service) endCachedRead(waits patience, cut *cache.Cut, key []byte, err 
 		cached.Refusing.Store(true)
 		// Readers that the caches have no time for must not fall on the members, which supply them.
 		refusal, owner := httpwire.Errorf(code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err), cached.Owner(key)
-		if errors.Is(err, errLow) {
+		if errors.Is(err, errLow) || errors.Is(err, cache.ErrComing) {
 			return refusal
 		} else if owner != 0 && owner != s.cfg.Self && cut.Epoch+recentEpochs > v.epoch {
 			if node, ok := s.Address(owner); ok {
@@ -197,6 +197,25 @@ func (s *Service) endCachedRead(waits patience, cut *cache.Cut, key []byte, err 
 		}
 	}
 	return s.elsewhere(key, nil, code, "shard %d at epoch %d: %v", cut.Shard, cut.Epoch, err)
+}
+
+// toOwner refers a read for which a member has no time to the cache that owns its key. It returns nil unless the caches spare the members.
+func (s *Service) toOwner(v *view, key []byte, err error) *httpwire.Error {
+	h := v.holding(key)
+	if h == nil {
+		return nil
+	}
+	holders, version := h.holders.Load(), s.newestVersion(v, h)
+	if version == nil || !wire.SparesMembers(len(holders.Caches), len(holders.Members)) {
+		return nil
+	}
+	node, ok := s.Address(cache.OwnerIn(version, holders.Caches, key))
+	if !ok {
+		return nil
+	}
+	refusal := httpwire.Errorf(httpwire.Unavailable, "%v", err)
+	refusal.Nodes = []httpwire.Node{node}
+	return refusal
 }
 
 var errLongRange = errors.New("a cache serves only short ranges")
@@ -288,5 +307,7 @@ func (s *Service) SealedReplica(epoch uint64, key []byte) (_ cache.Replica, err 
 			s.cfg.Damaged(c.shard, fmt.Errorf("supplying epoch %d: %w", epoch, err))
 		}
 	}
-	return cache.Replica{Version: version, State: commitment.State{Prover: prover, Seq: c.seq, Data: c.data}, Failed: failed}, nil
+	return cache.Replica{
+		Version: version, State: commitment.State{Prover: prover, Seq: c.seq, Data: c.data}, Failed: failed, Sought: v.holdingOf(c.shard).wasSought,
+	}, nil
 }

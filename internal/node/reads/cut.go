@@ -337,6 +337,9 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	} else if errors.Is(err, line.ErrBusy) {
 		return s.elsewhere(key, s.withPinHolders(src.cut, src.former), httpwire.Overloaded, "%v", err)
 	} else if errors.Is(err, errLow) {
+		if refusal := s.toOwner(v, key, err); refusal != nil {
+			return refusal
+		}
 		return s.elsewhere(key, s.withPinHolders(src.cut, src.former), httpwire.Unavailable, "%v", err)
 	}
 	src.version.CompareAndSwap(src.state, nil) // The store may have a repaired one next time.

@@ -73,9 +73,12 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 		// A shard whose readers are held back stays hot however few get through.
 		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.isHot() && (s.heat.kept || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
 		if !hot {
-			h.warmth.Store(nil)
+			if h.warmth.Store(nil); h.lastWarmth.Load() != nil && len(h.holders.Load().Caches) == 0 {
+				h.lastWarmth.Store(nil)
+			}
 		} else if extraBytes = s.heat.extraBytes.Load(); !h.isHot() {
 			h.warmth.Store(new(make(warmth, s.params.Slots())))
+			h.lastWarmth.Store(h.warmth.Load())
 		}
 	}
 	s.pages.stretch(extraBytes)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
@@ -70,9 +71,29 @@ func (s *Service) mustGiveWay(h *holding) bool {
 	return s.cfg.Gate.Tight() && (h == nil || h.isHot()) || s.starvesCaches(h)
 }
 
-// starvesCaches reports whether h, which may be nil, has caches with which the node is behind.
+// starvesCaches reports whether h, which may be nil, has caches for which the node has too little time.
 func (s *Service) starvesCaches(h *holding) bool {
-	return s.cfg.Cache.Behind() && h != nil && len(h.holders.Load().Caches) > 0
+	if h == nil {
+		return false
+	}
+	holders := h.holders.Load()
+	// Clients leave the members alone once there are enough caches, so reads that still come can do without them.
+	return len(holders.Caches) > 0 && s.cfg.Cache.Behind() || wire.SparesMembers(len(holders.Caches), len(holders.Members)) && s.cfg.Gate.Holding()
+}
+
+// A read gives way to its shard's caches for up to giveWayTime, and looks again after each giveWayStep.
+const giveWayTime, giveWayStep = 100 * time.Millisecond, 20 * time.Millisecond
+
+// awaitCaches has a read wait a little while h starves its caches, and reports whether that is over. A member's
+// cold read costs as much as sending the page to a cache, which would answer all its readers.
+func (s *Service) awaitCaches(h *holding) bool {
+	for waited := time.Duration(0); s.starvesCaches(h); waited += giveWayStep {
+		if waited == giveWayTime {
+			return false
+		}
+		s.cfg.Cache.Sleep(giveWayStep)
+	}
+	return true
 }
 
 // giveWay has a read wait for what the others leave of their share, if that is tight. It may take t out of its line.

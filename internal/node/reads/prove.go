@@ -115,7 +115,8 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 			}
 		}
 		if w.err = l.Err; l.Err == nil {
-			if w.slot = w.state.Slot(l.Key); queue == nil {
+			w.slot = w.state.Slot(l.Key)
+			if w.holding.noteSlot(w.slot, sought); queue == nil {
 				queue = s.lines.lineOf(w.holding)
 			}
 		}
@@ -158,7 +159,7 @@ func (b *keyBatch) noteLow(h *holding, low *bool) error {
 		return nil
 	} else if b.waits != anyWait {
 		return ErrAlone
-	} else if b.refusal == nil && !*low && b.service.starvesCaches(h) && !b.service.cfg.Cache.GiveWay() {
+	} else if b.refusal == nil && !*low && !b.service.awaitCaches(h) {
 		b.refusal = errLow
 	}
 	*low = true

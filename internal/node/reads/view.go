@@ -119,6 +119,7 @@ type holding struct {
 	lapAt       atomic.Int64           // when those last were a multiple of lapReads
 	reported    uint64                 // reads at the last TakeReadCounts
 	warmth      atomic.Pointer[warmth] // nil unless the shard is hot
+	lastWarmth  atomic.Pointer[warmth] // the same, which stays once caches have taken the readers
 	filledPages int                    // so many have had their values cached by Fill since the node came to lead the shard
 	warming     atomic.Bool
 	opening     atomic.Bool // a job of OpenAhead's is under way

@@ -13,9 +13,10 @@ import (
 // maxWarmedRecords bounds the memory of one job of Warm's.
 const maxWarmedRecords = 1 << 18
 
-// A slot of a hot shard is unread at first. It is cold once a reader has needed the disk for a value, and then warmed.
+// A slot of a hot shard is unread at first, and then sought. It is cold once a reader has needed the disk for a value, and then warmed.
 const (
 	unread = iota
+	sought
 	cold
 	warmed
 )
@@ -24,13 +25,26 @@ const (
 type warmth []atomic.Int32
 
 // noteCold is told that a value in a slot of h, which may be nil, came from the disk.
-func (h *holding) noteCold(slot uint32) {
+func (h *holding) noteCold(slot uint32) { h.noteSlot(slot, cold) }
+
+func (h *holding) noteSlot(slot uint32, atLeast int32) {
 	if h == nil {
 		return
 	}
 	if w := h.warmth.Load(); w != nil {
-		(*w)[slot].CompareAndSwap(unread, cold)
+		if was := (*w)[slot].Load(); was < atLeast {
+			(*w)[slot].CompareAndSwap(was, atLeast)
+		}
 	}
+}
+
+// wasSought reports whether a slot of h, which may be nil, was read while the shard was last hot.
+func (h *holding) wasSought(slot uint32) bool {
+	if h == nil {
+		return false
+	}
+	w := h.lastWarmth.Load()
+	return w != nil && (*w)[slot].Load() != unread
 }
 
 // Warm returns a job that has the store cache the values of a hot shard's pages that are being

@@ -126,9 +126,8 @@ func (ls *Links) makeRoom() bool {
 	return true
 }
 
-// Checked gives a peer's batch to its shard. It reports whether the
-// node follows that shard, and whether the batch is one of another's that it did not have.
-func (ls *Links) Checked(a *intake.Arrival) (followed, fresh bool) {
+// Checked gives a peer's batch to its shard. It reports whether that is one of another's which the node follows, and did not have.
+func (ls *Links) Checked(a *intake.Arrival) (fresh bool) {
 	// Only now can the shard tell that a batch from before this one is missing.
 	l := linkTo(a.From)
 	l.batchAt, l.batchEpoch, l.unchecked = ls.env.Now(), a.Epoch, l.unchecked-1
@@ -138,11 +137,11 @@ func (ls *Links) Checked(a *intake.Arrival) (followed, fresh bool) {
 		for _, s := range ls.shards.Routes() {
 			s.Accuse(a.From.ID, 0, a.Err)
 		}
-		return false, false
+		return false
 	}
 	s := ls.shards.Get(a.Batch.Body.Shard)
 	if s == nil || !s.Listed() || s.Outrun() || ls.room.Declines(s) {
-		return false, false
+		return false
 	}
 	ls.allowance.HeldBytes += a.Batch.MemoryBytes() - int64(len(a.Raw))
 	a.Batch.Promise = a.Promise
@@ -150,7 +149,7 @@ func (ls *Links) Checked(a *intake.Arrival) (followed, fresh bool) {
 		ls.Feed(s, a.Batch)
 	}
 	ls.shards.Touch(s)
-	return true, fresh
+	return fresh
 }
 
 // Delivering reports whether the primary of a shard has, since the given time, sent batches from before an epoch.

@@ -16,6 +16,9 @@ const (
 	batchShare, vitalShare = 0.6, 0.3
 	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
 	leastLowShare = 0.15
+	// Both of those shrink as the jobs fall further behind, to leastGrip of their size when those are overdue. A read that is cheap to prove costs
+	// its machine several times what it is charged, in the kernel and beyond, and only the jobs' lag shows that.
+	leastGrip = 0.2
 	// The process is taken to get at least leastGot of its cores.
 	leastGot = 0.1
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
@@ -45,7 +48,7 @@ type Gate struct {
 	got                  float64 // the cores that the process has lately had
 
 	// These are for the caller of Crowded.
-	crowdedAt, chargedThen time.Duration
+	crowdedAt, chargedThen, cpuThen time.Duration
 }
 
 // A tally has the time that some reads have taken.
@@ -177,14 +180,16 @@ func (g *Gate) Holding() bool {
 	return g.holding.Load()
 }
 
-// Crowded reports whether reads have been held back since the last call, and whether they had all that they could get.
-// Calls must not overlap.
-func (g *Gate) Crowded() (held, crowded bool) {
-	now, charged, holds := g.s.now(), time.Duration(g.all.charged.Load()), g.holds.Load()
-	held = g.heldAtLast.Swap(holds) != holds
-	crowded = held || charged-g.chargedThen >= scale(now-g.crowdedAt, crowdedShare*float64(g.s.cores))
-	g.crowdedAt, g.chargedThen = now, charged
-	return held, crowded
+// Crowded reports whether reads have been held back since the last call. If they had all that they could get,
+// share is how much of the process's work they were, and otherwise zero. Calls must not overlap.
+func (g *Gate) Crowded() (held bool, share float64) {
+	now, charged, holds, cpu := g.s.now(), time.Duration(g.all.charged.Load()), g.holds.Load(), g.s.processCPU()
+	took := charged - g.chargedThen
+	if held = g.heldAtLast.Swap(holds) != holds; held || took >= scale(now-g.crowdedAt, crowdedShare*float64(g.s.cores)) {
+		share = float64(took) / float64(max(cpu-g.cpuThen, took, 1))
+	}
+	g.crowdedAt, g.chargedThen, g.cpuThen = now, charged, cpu
+	return held, share
 }
 
 func (g *Gate) await(a *tally) (retryAfter time.Duration) {
@@ -241,8 +246,9 @@ func (g *Gate) look(now time.Duration) {
 	free := float64(s.cores-wanted) / float64(s.cores)
 	share := (vitalShare*float64(vital) + batchShare*float64(wanted-vital)) / float64(s.cores)
 	g.kept.settle(&g.all, now-g.paidAt, got*(free+share))
-	g.lesser.settle(&g.all, now-g.paidAt, got*(free+share/2))
-	g.lowest.settle(&g.low, now-g.paidAt, got*leastLowShare)
+	grip := max(leastGrip, min(1, float64(overdueLag-s.turns.Lag())/float64(max(overdueLag-g.slack, 1))))
+	g.lesser.settle(&g.all, now-g.paidAt, got*(free+grip*share/2))
+	g.lowest.settle(&g.low, now-g.paidAt, got*grip*leastLowShare)
 	g.paidAt = now
 	g.holding.Store(got > 0)
 	g.tight.Store(g.lesser.debt > 0)

@@ -20,6 +20,7 @@ type flood struct {
 	class                machine.Class
 	cost                 time.Duration // of each read
 	low                  bool
+	lag                  time.Duration // of the jobs, or zero for the most
 }
 
 // run returns the cores' worth of reads that were charged once the jobs were behind, the refusals and the longest wait.
@@ -32,6 +33,9 @@ func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Dur
 		s.processCPU, s.gate.processCPU = func() time.Duration { return scale(s.now(), f.got) }, 0
 		for range f.jobs {
 			s.Starve(f.class)
+		}
+		if f.lag > 0 {
+			s.turns.lag = f.lag
 		}
 		time.Sleep(slack)
 		var readers sync.WaitGroup
@@ -72,13 +76,15 @@ func TestReadsKeepTheirShareWhileJobsAreBehind(t *testing.T) {
 		want    float64
 		refuses bool
 	}{
-		"no jobs":           {flood{1, 0, 4, 1, machine.Batch, ms, false}, 4, false},
-		"a batch":           {flood{1, 1, 4, 1, machine.Batch, ms, false}, batchShare, false},
-		"vital upkeep":      {flood{1, 1, 4, 1, machine.Vital, ms, false}, vitalShare, false},
-		"a shared core":     {flood{1, 1, 4, 0.5, machine.Batch, ms, false}, batchShare / 2, false},
-		"a crowd":           {flood{1, 1, 100, 1, machine.Batch, ms, false}, batchShare, true},
-		"two cores of four": {flood{4, 2, 8, 4, machine.Batch, ms, false}, 2 + 2*batchShare, false},
-		"only low priority": {flood{1, 1, 8, 1, machine.Batch, ms, true}, batchShare / 2, false},
+		"no jobs":                  {flood{1, 0, 4, 1, machine.Batch, ms, false, 0}, 4, false},
+		"a batch":                  {flood{1, 1, 4, 1, machine.Batch, ms, false, 0}, batchShare, false},
+		"vital upkeep":             {flood{1, 1, 4, 1, machine.Vital, ms, false, 0}, vitalShare, false},
+		"a shared core":            {flood{1, 1, 4, 0.5, machine.Batch, ms, false, 0}, batchShare / 2, false},
+		"a crowd":                  {flood{1, 1, 100, 1, machine.Batch, ms, false, 0}, batchShare, true},
+		"two cores of four":        {flood{4, 2, 8, 4, machine.Batch, ms, false, 0}, 2 + 2*batchShare, false},
+		"only low priority":        {flood{1, 1, 8, 1, machine.Batch, ms, true, 260 * ms}, batchShare / 2, false},
+		"the same, further behind": {flood{1, 1, 2, 1, machine.Batch, ms, true, 375 * ms}, batchShare / 4, false},
+		"the same, overdue":        {flood{1, 1, 1, 1, machine.Batch, ms, true, 0}, leastGrip * batchShare / 2, false},
 	} {
 		got, refused, longest := test.run(t)
 		if math.Abs(got-test.want) > test.want/5 || refused > 0 != test.refuses || longest > maxReadWait {
@@ -93,6 +99,7 @@ func TestAFloodOfLowPriorityDelaysNoOtherRead(t *testing.T) {
 		s := New(1, 0)
 		s.processCPU, s.gate.processCPU = s.now, 0
 		s.Starve(machine.Batch)
+		s.turns.lag = time.Millisecond
 		time.Sleep(time.Minute)
 		g, end := s.Gate(), s.now()+length
 		var flood sync.WaitGroup
@@ -127,8 +134,8 @@ func TestReadsAreCrowdedWhenTheyFillTheCores(t *testing.T) {
 		for _, charged := range []time.Duration{time.Second, 2 * time.Second, 0} {
 			time.Sleep(time.Second)
 			g.Charge(1, charged)
-			if held, crowded := g.Crowded(); held || crowded != (charged == 2*time.Second) {
-				t.Errorf("after %v of a second, held is %v and crowded %v", charged, held, crowded)
+			if held, share := g.Crowded(); held || share > 0 != (charged == 2*time.Second) {
+				t.Errorf("after %v of a second, held is %v and their share %v", charged, held, share)
 			}
 		}
 	})

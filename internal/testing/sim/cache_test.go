@@ -40,6 +40,13 @@ type hotCluster struct {
 }
 
 func newHotCluster(t *testing.T, caches int, changes ...func(*layout)) *hotCluster {
+	h := newCoolCluster(t, caches, changes...)
+	h.nameCaches()
+	return h
+}
+
+// newCoolCluster returns one whose caches have yet to be named.
+func newCoolCluster(t *testing.T, caches int, changes ...func(*layout)) *hotCluster {
 	h, l := new(hotCluster), oneShard
 	l.nodes, l.memoryBytes, l.planner = 3+caches, 16<<20, func(*cluster) sealer.Planner {
 		return plannerFunc(func(*ledger.State, *health.Tracker) []ledger.Change { return h.planned })
@@ -53,13 +60,16 @@ func newHotCluster(t *testing.T, caches int, changes ...func(*layout)) *hotClust
 		keys = append(keys, keyName(i))
 	}
 	h.put(keys...)
+	return h
+}
+
+func (h *hotCluster) nameCaches() {
 	for _, p := range h.nodes[3:] {
 		h.planned = append(h.planned, ledger.Change{Kind: ledger.AddCache, Generation: h.shard().Generation, Node: p.ID})
 	}
-	h.await("the caches", func() bool { return len(h.shard().Caches) == caches })
+	h.await("the caches", func() bool { return len(h.shard().Caches) == len(h.nodes)-3 })
 	h.planned = nil
 	h.Run(h.interval / 10)
-	return h
 }
 
 // proveAll requires that p proves every key in [from, to) at an epoch, and returns how long that took.

@@ -10,7 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // referral returns the first node that a refusal names, or zero.
@@ -60,6 +59,13 @@ func (h *hotCluster) slowMembers(reply time.Duration) {
 	for _, id := range h.shard().Members {
 		h.process(id).CoreCount, h.process(id).UpkeepTime = 1, reply
 	}
+}
+
+// copiesSent returns how many times over the members have sent the shard's records.
+func (h *hotCluster) copiesSent() float64 {
+	const recordHeadBytes = 36
+	shard := h.process(h.shard().Primary).node().Reads().Replicas()[0]
+	return float64(h.totals().SuppliedBytes) / float64(shard.Bytes+recordHeadBytes*shard.Records)
 }
 
 func TestSlowMembersGetNoMoreWorkThanQuickOnes(t *testing.T) {
@@ -116,8 +122,8 @@ func TestAMemberThatIsBehindWithItsCachesRefusesItsOwnReaders(t *testing.T) {
 	h.slowMembers(h.interval / 2)
 	stop := h.flood(h.interval / 8)
 	h.Run(h.interval)
-	if err := h.ask(primary, h.keyAt(h.epoch()-1, keyName(0))); err == nil {
-		t.Error("it answered a reader while the homes waited")
+	if err := h.ask(primary, h.keyAt(h.epoch()-1, keyName(0))); referral(err) != h.shard().Caches[0] {
+		t.Errorf("while the homes waited it answered %v, want a referral to the key's owner", err)
 	}
 	stop()
 	h.slowMembers(0)
@@ -144,15 +150,72 @@ func TestAPrimaryTellsItsCachesOfOneStateAnEpoch(t *testing.T) {
 	}
 }
 
-// A cache fetches nothing until it is read, and then each reader waits for the members, who have the whole shard to send.
+// turnHot gives a shard 16 caches while its primary is flooded with reads of some keys.
+func turnHot(t *testing.T, from, to int) *hotCluster {
+	h, stopped := newCoolCluster(t, 16, func(l *layout) { l.pageRecords = 2 }), false
+	var read func()
+	read = func() {
+		h.read(h.process(h.shard().Primary), func(s *reads.Service) error {
+			for i := range keyCount {
+				_, _ = s.Key(nil, s.Newest().Epoch, keyName(from+i%(to-from)))
+			}
+			return nil
+		}, func(error) {})
+		if !stopped {
+			h.After(50*time.Millisecond, read)
+		}
+	}
+	read()
+	h.seals(2)
+	h.slowMembers(40 * time.Millisecond)
+	h.nameCaches()
+	stopped = true
+	h.seals(2)
+	return h
+}
+
 func TestTheFirstReadsOfNewCachesKeepTheirLimit(t *testing.T) {
 	const limit = 25 * time.Millisecond
-	h := newHotCluster(t, 16)
-	h.slowMembers(40 * time.Millisecond)
-	h.seals(2)
-	var shown error
-	if took := h.proveAll(h.process(h.shard().Caches[0]), h.epoch()-1, 0, 1); took > limit {
-		shown = fmt.Errorf("two epochs after it was named, a cache took %v for its first read", took)
+	h := turnHot(t, 0, keyCount)
+	caches := h.shard().Caches
+	for i, id := range caches {
+		key := (2*i + 1) * keyCount / (2 * len(caches))
+		if took := h.proveAll(h.process(id), h.epoch()-1, key, key+1); took > limit {
+			t.Errorf("two epochs after it was named, cache %d took %v for its first read", i, took)
+		}
 	}
-	known.Bug(t, "hot-shard-starts-cold", shown)
+}
+
+func TestNewCachesFetchOnlyWhatIsSought(t *testing.T) {
+	for _, c := range []struct {
+		keys        int
+		least, most float64 // of the shard
+	}{{keyCount, 1, 1.1}, {keyCount / 2, 0, 0.65}, {1, 0, 0}} {
+		t.Run(fmt.Sprint(c.keys, " keys"), func(t *testing.T) {
+			h := turnHot(t, 0, c.keys)
+			if copies := h.copiesSent(); copies < c.least || copies > c.most {
+				t.Errorf("the members sent %.2f of the shard, want %v to %v", copies, c.least, c.most)
+			}
+		})
+	}
+}
+
+func TestACacheWhosePagesAreComingNamesNoMember(t *testing.T) {
+	h := newHotCluster(t, 16)
+	h.proveAll(h.process(h.shard().Caches[0]), h.epoch(), 0, 1) // All have the strips then.
+	h.slowMembers(800 * time.Millisecond)
+	refused := 0
+	for i, id := range h.shard().Caches[1:] {
+		h.read(h.process(id), h.keyAt(h.epoch(), keyName((2*i+3)*keyCount/32)), func(err error) {
+			if err != nil {
+				refused++
+			}
+			if slices.Contains(h.shard().Members, referral(err)) {
+				t.Errorf("%v answered %v, and named a member", id, err)
+			}
+		})
+	}
+	if h.seals(5); refused == 0 {
+		t.Error("no read outwaited its page")
+	}
 }
