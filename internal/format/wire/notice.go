@@ -78,6 +78,8 @@ type Notice struct {
 	Archives bool
 	// Standby asks the node to keep a connection open to a second sealer.
 	Standby bool
+	// Crowd says that the registry has many nodes, which then spread their work over the time between two seals.
+	Crowd bool
 	// JudgedLag is that of the Settings, with the interim seals of that time added.
 	JudgedLag uint64
 	// Shards are all that list the node as a member, learner or leaving,
@@ -156,7 +158,7 @@ func (n *Notice) hasMerging() bool {
 // walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
 // The Histories, SentAfter and Lineage follow it, if they are set. It reports whether each shard has its Merging.
 func (n *Notice) walkFlags(c *codec.C) bool {
-	const standby, archives, histories, timed, merging, lineage = 1, 2, 4, 8, 16, 32
+	const standby, archives, histories, timed, merging, lineage, crowd = 1, 2, 4, 8, 16, 32, 64
 	var flags uint8
 	if len(n.Lineage) > 0 {
 		flags |= lineage
@@ -167,6 +169,9 @@ func (n *Notice) walkFlags(c *codec.C) bool {
 	if n.Standby {
 		flags |= standby
 	}
+	if n.Crowd {
+		flags |= crowd
+	}
 	if n.Archives {
 		flags |= archives
 	}
@@ -176,10 +181,10 @@ func (n *Notice) walkFlags(c *codec.C) bool {
 	if n.SentAfter != 0 {
 		flags |= timed
 	}
-	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging|lineage {
+	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging|lineage|crowd {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
-		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
+		n.Standby, n.Crowd, n.Archives = flags&standby != 0, flags&crowd != 0, flags&archives != 0
 	}
 	if flags&histories != 0 {
 		if n.Histories.Walk(c); len(n.Histories) == 0 {

@@ -16,7 +16,7 @@ func TestOnlyAnUntroubledNodeOfACrowdPostponesItsNotices(t *testing.T) {
 	r.schedule.rounds = pace.NewRounds[*shards.Shard](pace.NewSpeed(nodetest.Interval, 1), gap, 1)
 	wait := func(crowd, settled bool, age time.Duration) time.Duration {
 		m := r.Notice()
-		m.Standby = crowd
+		m.Crowd = crowd
 		r.schedule.Sealed(m)
 		r.schedule.ReviewLeisure(settled)
 		return r.schedule.Postpone(&wire.Notice{Age: age})

@@ -40,7 +40,7 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 	sc.rhythm.sealed(m.Interim, age)
 	sc.rounds.Sealed(sc.sealedAt, sc.env.Now())
 	sc.enter(pace.Opening)
-	sc.rounds.InCrowd(m.Standby && !sc.reshaping && len(sc.rescue.shards) == 0)
+	sc.rounds.InCrowd(m.Crowd && !sc.reshaping && len(sc.rescue.shards) == 0)
 	sc.restsUntil.Store(int64(sc.rounds.RestsUntil()))
 	sc.answerBy.Store(int64(sc.rounds.AnswerBy(sc.missed || missed > 0)))
 	sc.missed = missed > 0

@@ -213,9 +213,9 @@ func (h *Home) sendAssignment(to wire.Peer, shards []uint32) {
 	h.env.Send(to, a)
 }
 
-// From standbyNodes on, nodes keep a connection to a second sealer. With fewer
+// From crowdNodes on, nodes spread their work out, and keep a connection to a second sealer. With fewer
 // their handshakes are quick, and it would only keep them awake.
-const standbyNodes = 128
+const crowdNodes = 128
 
 // TellSilence tells nodes of a sealer that has fallen silent. They tell their
 // peers, and so its own nodes hear of it long before they would miss a notice.
@@ -245,7 +245,7 @@ func (h *Home) toTell(silent wire.Peer) (nodes []wire.Peer) {
 // wantsStandbys reports whether so many nodes are to keep a second connection. They
 // are not if those would take the places that first ones need.
 func (h *Home) wantsStandbys(nodes int) bool {
-	return nodes >= standbyNodes && (h.config.MaxConnections == 0 || 2*nodes/len(h.config.Seats()) <= h.config.MaxConnections*15/16)
+	return nodes >= crowdNodes && (h.config.MaxConnections == 0 || 2*nodes/len(h.config.Seats()) <= h.config.MaxConnections*15/16)
 }
 
 // tellReuses lets a node delete what it has found of shards whose numbers were freed while it was away (M6).

@@ -22,7 +22,7 @@ type scene struct {
 func newScene(t *testing.T) *scene {
 	s := &scene{Registry: ledgertest.New(t), env: &machinetest.Env{Time: time.Minute}}
 	s.Home = home.New(s.env, home.Config{
-		Settings: &s.Settings, Signer: s.Signers[0], Origin: s.Key.Origin(),
+		Settings: &s.Settings, Signer: s.Signers[0], Origin: s.Key.Origin(), MaxConnections: 100,
 		Seats:          func() []wire.PeerInfo { return s.Sealers },
 		SeatsSignature: func(*ledger.State) *wire.SeatsSignature { return nil },
 		Time:           func() (time.Time, bool) { return time.UnixMilli(s.UnixMilli), false },
@@ -79,6 +79,21 @@ func TestANoticeIsSentOnceAndAgainOnlyWhenItSeemsLost(t *testing.T) {
 	}
 	if s.env.Time += time.Second; report(1) != nil {
 		t.Error("a node that has the epoch is sent it again")
+	}
+}
+
+func TestNodesHearOfACrowdEvenIfItLeavesNoPlacesForStandbys(t *testing.T) {
+	for nodes, want := range map[int][2]bool{5: {false, false}, 130: {true, true}, 200: {true, false}} {
+		s := newScene(t)
+		s.Nodes = append(s.Nodes, make([]*ledger.Node, nodes-5)...)
+		s.Hear(1, &wire.Report{Boot: ledgertest.Boot(1)})
+		s.Show(viewtest.Seal(t, s.Registry))
+		s.Notify()
+		s.env.Run()
+		m, err := wire.As[*wire.Notice](wire.Decode(wire.Append(nil, s.env.TakeSent()[0].Message)))
+		if err != nil || [2]bool{m.Crowd, m.Standby} != want {
+			t.Errorf("among %d nodes the notice is %+v, %v; want Crowd and Standby to be %v", nodes, m, err, want)
+		}
 	}
 }
 

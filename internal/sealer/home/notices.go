@@ -107,6 +107,7 @@ func (h *Home) Notify() {
 		for i, n := range nodes {
 			out[i].Seats = h.config.SeatsSignature(e.State)
 			out[i].Age, out[i].JudgedLag, out[i].Standby = age, h.ledger.EpochsIn(h.config.Settings.JudgedLag()), h.wantsStandbys(len(e.State.Nodes))
+			out[i].Crowd = len(e.State.Nodes) >= crowdNodes
 			if g := h.sessions[n.ID]; g != nil && g.boot == n.Boot && !guessed {
 				out[i].SentAfter = uptime + g.uptimeLead
 			}
