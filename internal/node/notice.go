@@ -73,7 +73,9 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	if n.log.Noticed(m, n.schedule.AtLeisure()); !steady {
 		n.readers.Publish(m)
 	}
-	n.reportHealth()
+	if n.reportHealth(); steady && n.schedule.AtLeisure() {
+		n.session.SpareHealth()
+	}
 	n.upkeep.Age()
 	n.appeals.ForgetRates()
 	n.appeals.Sealed()

@@ -235,7 +235,9 @@ func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now, waited time.Du
 	n.epoch, n.witness, n.shards = m.Epoch, m.SignedRoot, n.shards[:0]
 	n.report, n.complainAt = wire.Report{HasHealth: true, Cores: 1}, now
 	if !m.Interim {
-		n.report.Pace = new(wire.Pace)
+		if n.report.Pace = new(wire.Pace); len(m.Interims.From(m.Epoch-1)) > 0 {
+			n.link.PutOffHealth()
+		}
 	}
 	if len(m.Shards) > 0 && n.roundAt == never {
 		percent := firstPercent + placeOf(m.Shards[0].Primary)*(lastPercent-firstPercent)

@@ -74,6 +74,8 @@ type Link struct {
 	sentAt time.Duration
 	repeat time.Duration
 	urgent bool
+	// healthWaits says that the report of health is no reason to speak before the next notice.
+	healthWaits bool
 
 	// complaints are the last that were sent. They went first and last at these times.
 	complaints                   []wire.Complaint
@@ -232,7 +234,7 @@ func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
 	}
 	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
 	l.learn(m.Peers)
-	l.silent = nil
+	l.silent, l.healthWaits = nil, false
 	l.standIn.Store(nil)
 	l.Current(from)
 	if !m.Standby {
@@ -265,6 +267,9 @@ func (l *Link) Current(from wire.Peer) {
 // Hurry has Next speak at once.
 func (l *Link) Hurry() { l.urgent = true }
 
+// PutOffHealth lets the report of health for the newest notice wait for anything else that the node has to say.
+func (l *Link) PutOffHealth() { l.healthWaits = true }
+
 // Due returns when Tick or Next will have something to do, given the report
 // that has gathered.
 func (l *Link) Due(gathered *wire.Report) time.Duration { return min(l.moveAt, l.speakAt(gathered)) }
@@ -273,7 +278,7 @@ func (l *Link) speakAt(r *wire.Report) time.Duration {
 	switch {
 	case l.urgent:
 		return 0
-	case l.registered && (len(r.Attestations) > 0 || len(r.Heat)+len(r.Misses) > 0 || r.HasHealth || r.Backlog != nil || r.Watch != nil):
+	case l.registered && (len(r.Attestations) > 0 || len(r.Heat)+len(r.Misses) > 0 || r.HasHealth && !l.healthWaits || r.Backlog != nil || r.Watch != nil):
 		return l.sentAt + reportGap
 	case l.registered && len(r.Complaints) > 0:
 		if !slices.Equal(r.Complaints, l.complaints) {

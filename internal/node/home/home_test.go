@@ -53,6 +53,21 @@ func TestNodeReturnsToAHomeThatWasOnlyLate(t *testing.T) {
 	}
 }
 
+func TestHealthThatIsPutOffRidesWithAnAttestationOrFollowsTheNextNotice(t *testing.T) {
+	l := settled(1)
+	l.PutOffHealth()
+	if _, m := l.Next(&wire.Report{HasHealth: true}, nil, interval/4); m != nil {
+		t.Errorf("health goes alone, as %v", m)
+	}
+	if _, m := l.Next(&wire.Report{HasHealth: true, Attestations: make([]wire.Attestation, 1)}, nil, interval/3); m == nil || !m.(*wire.Report).HasHealth {
+		t.Errorf("an attestation goes as %v, without it", m)
+	}
+	l.Notice(l.Home(), &wire.Notice{}, interval/2)
+	if _, m := l.Next(&wire.Report{HasHealth: true}, nil, interval/2); m == nil {
+		t.Error("the health on the next notice waits too")
+	}
+}
+
 func TestFalseAlarmMakesANodeMorePatient(t *testing.T) {
 	l := settled(1)
 	first, late := l.Home(), interval+noticeGrace

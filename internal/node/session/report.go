@@ -18,6 +18,14 @@ func (s *Session) Settled() bool { return s.informed && !s.Late() && s.link.AtHo
 // Report returns what is being gathered for the sealers. Each part of the node adds its own fields.
 func (s *Session) Report() *wire.Report { return &s.report }
 
+// SpareHealth is for a light node of a crowd that has reported on a notice. The next plan goes by the reports on the offbeat. So
+// while those come, good health on a beat rides with the next attestation, which spares the sealers a fifth of their packets.
+func (s *Session) SpareHealth() {
+	if r := &s.report; !s.interim && s.HalfBeat() && !r.Stuck && len(r.Unready)+len(r.Found)+len(r.Gaps) == 0 {
+		s.link.PutOffHealth()
+	}
+}
+
 // Due returns when Tick or Send will have something to do.
 func (s *Session) Due() time.Duration {
 	if s.late {
