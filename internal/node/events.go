@@ -29,6 +29,7 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 		n.hearsay.NoteCaller(from)
 		switch m := m.(type) {
 		case *wire.Replicate:
+			n.session.HearPulse(m.Pulse)
 			n.links.Receive(from, m)
 		case *wire.WantPages, *wire.SuppliedPages, *wire.Upcoming:
 			n.cache.Receive(from, m)

@@ -36,9 +36,9 @@ const (
 
 // The lines that a crowd takes on its standard input. It answers each with a done event.
 const (
-	startCommand = "start"
-	foundCommand = "found" // start with an empty disk
-	mapCommand   = "map"
+	restartCommand = "restart" // with new boots
+	foundCommand   = "found"   // start with an empty disk
+	mapCommand     = "map"
 	// The stand-ins that come and go stop without a word, and start again with a new boot.
 	leaveCommand, returnCommand = "leave", "return"
 )
@@ -55,13 +55,13 @@ type event struct {
 
 // A crowd is the stand-ins of one process.
 type crowd struct {
-	run      int // how often all stand-ins have been started
-	interval time.Duration
-	began    time.Time
-	states   [][stateCount]wire.Commitment // by shard number
-	all      []*standIn
-	away     atomic.Bool
-	returns  atomic.Uint64
+	run               int // how often all stand-ins have been started
+	interval          time.Duration
+	began             time.Time
+	states            [][stateCount]wire.Commitment // by shard number
+	all               []*standIn
+	away              atomic.Bool
+	returns, restarts atomic.Uint64
 
 	eventsMu sync.Mutex
 	events   map[uint64]*event
@@ -69,7 +69,7 @@ type crowd struct {
 
 // bootOf lets a stand-in tell a live primary from a dead one without any pulses.
 func (c *crowd) bootOf(p wire.Peer) wire.Boot {
-	run := uint64(c.run)
+	run := uint64(c.run) + c.restarts.Load()<<48
 	if comesAndGoes(p) {
 		run += c.returns.Load() << 32
 	}
@@ -164,18 +164,18 @@ func runCrowd(ctx context.Context, dir string, part, parts, run int) error {
 		var all sync.WaitGroup
 		if c.away.Store(commands.Text() == leaveCommand); commands.Text() == returnCommand {
 			c.returns.Add(1)
+		} else if commands.Text() == restartCommand {
+			c.restarts.Add(1)
 		}
 		for i, n := range c.all {
 			switch command := commands.Text(); {
 			case command == leaveCommand:
 				n.step(func(now time.Duration) { n.complainAt = now })
-			case command == returnCommand:
-				if comesAndGoes(n.id) {
-					n.reboot()
-				}
-			case command != mapCommand:
-				all.Go(func() { n.start(command == foundCommand) })
-			case i%mapShare == 0:
+			case command == restartCommand, command == returnCommand && comesAndGoes(n.id):
+				n.reboot()
+			case command == foundCommand:
+				all.Go(n.start)
+			case command == mapCommand && i%mapShare == 0:
 				all.Go(n.fetchMap)
 			}
 		}

@@ -60,14 +60,14 @@ func drive(ctx context.Context, spec *registry.Spec) (err error) {
 		"return":  func() error { d.away = false; return d.tell(returnCommand) },
 		"kill":    d.killLeader,
 		"pause":   d.pauseFollower,
-		"restart": func() error { return errors.Join(d.startSealers(), d.tell(startCommand)) },
+		"restart": func() error { return errors.Join(d.stopSealers(), d.tell(restartCommand), d.startSealers()) },
 		"found":   func() error { return errors.Join(d.startSealers(), d.tell(foundCommand)) },
 	}
 	for name := range strings.SplitSeq(*steps, ",") {
 		if actions[name] == nil {
 			return fmt.Errorf("there is no step %q", name)
 		}
-		if name == "restart" || name == "found" {
+		if name == "found" {
 			if err := d.loadCrowds(); err != nil {
 				return err
 			}
@@ -106,6 +106,16 @@ func (d *driver) killAll() {
 	}
 	clear(d.sealers)
 	d.crowds, d.inputs = nil, nil
+}
+
+// stopSealers kills them all, and leaves them off for some time.
+func (d *driver) stopSealers() error {
+	for _, cmd := range d.sealers {
+		kill(cmd)
+	}
+	clear(d.sealers)
+	time.Sleep(pauseTime)
+	return nil
 }
 
 func (d *driver) startSealers() error {

@@ -5,7 +5,7 @@
 //	go build -o shardroot ../../cmd/shardroot
 //	go run . -dir /tmp/crowd -nodes 30000
 //
-// The registry in -dir is made on the first run. 30,000 nodes take about 10 GB of memory.
+// The registry is made in -dir, which must be new. 30,000 nodes take about 10 GB of memory.
 // On a machine with cores to spare, taskset gives each sealer its own.
 package main
 
@@ -37,7 +37,7 @@ var (
 	port     = flag.Int("port", 7400, "the sealers' first port, for a new registry")
 	cores    = flag.Int("cores", 4, "cores for each sealer")
 	profile  = flag.Int("pprof-port", 0, "serve the sealers' profiles from this port up")
-	steps    = flag.String("steps", "found,steady,map,leave,return,kill,pause,restart", "what to do, beginning with found or restart")
+	steps    = flag.String("steps", "found,steady,map,leave,return,kill,pause,restart", "what to do, beginning with found")
 	pauseAt  = flag.Int("pause-at", 80, "the `percent` of an epoch at which a sealer is paused")
 	profiles = flag.String("profiles", "", "with -pprof-port, keep the leader's profile of each step in this `folder`")
 	verbose  = flag.Bool("v", false, "print every epoch")

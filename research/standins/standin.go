@@ -83,14 +83,14 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 }
 
 // start has n speak.
-func (n *standIn) start(empty bool) {
+func (n *standIn) start() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.keyless = empty
+	n.keyless = true
 	n.timer = time.AfterFunc(0, func() { n.step(func(time.Duration) {}) })
 }
 
-// reboot has n begin again with another boot. It keeps its connections, whose handshakes are thus not measured.
+// reboot has n begin again with another boot. It keeps its register, and any connection that is open.
 func (n *standIn) reboot() {
 	n.step(func(time.Duration) {
 		n.link, n.epoch, n.shards, n.report = home.New(n.id, n.bootOf(n.id), n.settings), wire.NoEpoch, nil, wire.Report{}

@@ -25,6 +25,9 @@ const (
 	// are late for everyone, each move is a handshake that makes them later.
 	minPatience = time.Second
 	maxPatience = 4 * time.Second
+	// A crowd's moves would take two cores of each sealer, just when all are starting. So a node that has no sign that others get
+	// notices stays lingerStep longer at a home that is up, for each lingerNodes before it (journal/ten-thousand-nodes.md).
+	lingerStep, lingerNodes = 128 * time.Millisecond, 128
 	// A node that is away from its own sealer calls on it every so many epochs,
 	// and goes back when it answers. Otherwise the quickest would gather them all.
 	callEpochs = 4
@@ -53,6 +56,7 @@ type Link struct {
 
 	sealers  atomic.Pointer[[]wire.Peer] // the home first
 	moveAt   time.Duration               // when to give up on the home
+	lingers  bool                        // it stays beyond that
 	greeted  bool                        // the home has sent a notice
 	patience time.Duration               // given to this home; zero if it was not moved to since the last notice
 
@@ -163,8 +167,18 @@ func (l *Link) move(now time.Duration) {
 	}
 	l.settle(order, order[next%len(order)])
 	l.patience = min(max(2*l.patience, minPatience), maxPatience)
-	l.greeted, l.urgent, l.moveAt = false, true, now+l.patience
+	l.greeted, l.urgent, l.lingers, l.moveAt = false, true, true, now+l.patience
 }
+
+func (l *Link) leaveAt() time.Duration {
+	if !l.lingers {
+		return l.moveAt
+	}
+	return l.moveAt + time.Duration(l.self.Number()/lingerNodes)*lingerStep
+}
+
+// OthersHear takes a sign that some sealer sends notices.
+func (l *Link) OthersHear() { l.lingers = false }
 
 // Tick reports whether the home has changed, in which case the node must
 // attest again what is not yet sealed.
@@ -172,8 +186,8 @@ func (l *Link) Tick(now time.Duration) (moved bool) {
 	if l.moveAt == 0 {
 		// Every node may be starting, and leaving a home that is working through
 		// their handshakes would add another.
-		l.moveAt, l.urgent = now+max(l.interval+noticeGrace, minPatience), true
-	} else if moved = now >= l.moveAt; moved {
+		l.moveAt, l.urgent, l.lingers = now+max(l.interval+noticeGrace, minPatience), true, true
+	} else if moved = now >= l.leaveAt(); moved {
 		if l.greeted {
 			l.grace = min(2*l.grace, maxGrace)
 		}
@@ -188,7 +202,7 @@ func (l *Link) PeerDown(p wire.Peer, now time.Duration) (moved bool) {
 		l.move(now)
 	} else if p == l.Home() {
 		// It is down, or is turning nodes away. Dialling again would only add to its work.
-		l.moveAt, l.repeat = min(l.moveAt, now+max(l.patience, minPatience)/2), maxPatience
+		l.moveAt, l.repeat, l.lingers = min(l.moveAt, now+max(l.patience, minPatience)/2), maxPatience, false
 	}
 	return moved
 }
@@ -234,7 +248,7 @@ func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
 	}
 	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
 	l.learn(m.Peers)
-	l.silent, l.healthWaits = nil, false
+	l.silent, l.lingers, l.healthWaits = nil, false, false
 	l.standIn.Store(nil)
 	l.Current(from)
 	if !m.Standby {
@@ -272,7 +286,7 @@ func (l *Link) PutOffHealth() { l.healthWaits = true }
 
 // Due returns when Tick or Next will have something to do, given the report
 // that has gathered.
-func (l *Link) Due(gathered *wire.Report) time.Duration { return min(l.moveAt, l.speakAt(gathered)) }
+func (l *Link) Due(gathered *wire.Report) time.Duration { return min(l.leaveAt(), l.speakAt(gathered)) }
 
 func (l *Link) speakAt(r *wire.Report) time.Duration {
 	switch {

@@ -68,6 +68,36 @@ func TestHealthThatIsPutOffRidesWithAnAttestationOrFollowsTheNextNotice(t *testi
 	}
 }
 
+func TestACrowdWithoutNoticesSeldomMoves(t *testing.T) {
+	const nodes, sample, span = 30_000, 100, time.Minute
+	moves := 0
+	for node := 1; node <= nodes; node += sample {
+		l := settled(node)
+		for now := time.Duration(0); now < span; now += 100 * time.Millisecond {
+			if l.Tick(now) {
+				moves += sample
+			}
+		}
+	}
+	// The first is to a sealer that it has a connection to.
+	if got := (moves - nodes) / int(span.Seconds()); got > 2500 {
+		t.Errorf("%d nodes need %d handshakes a second", nodes, got)
+	}
+}
+
+func TestTheLastOfACrowdLeavesAHomeThatIsDownOrAloneInItsSilence(t *testing.T) {
+	late := interval + noticeGrace
+	for name, sign := range map[string]func(*Link){"down": func(l *Link) { l.PeerDown(l.Home(), late) }, "alone": (*Link).OthersHear} {
+		l := settled(30_000)
+		if !l.Tick(late) {
+			t.Fatal("it does not leave its first home in time")
+		}
+		if sign(l); l.Due(&wire.Report{}) > late+minPatience || !l.Tick(late+minPatience) {
+			t.Errorf("it stays at a second home that is %s", name)
+		}
+	}
+}
+
 func TestFalseAlarmMakesANodeMorePatient(t *testing.T) {
 	l := settled(1)
 	first, late := l.Home(), interval+noticeGrace

@@ -40,6 +40,13 @@ func (s *Session) Tick() (moved bool) { return s.link.Tick(s.env.Now()) }
 // PeerDown takes word of a broken connection.
 func (s *Session) PeerDown(id wire.Peer) (moved bool) { return s.link.PeerDown(id, s.env.Now()) }
 
+// HearPulse takes any node's pulse, or nil. The last notice before an outage may have reached only some.
+func (s *Session) HearPulse(pulse *wire.Pulse) {
+	if pulse != nil && (!s.informed || pulse.Epoch > s.epoch+1) {
+		s.link.OthersHear()
+	}
+}
+
 // SealerDown takes another's word that a sealer is silent.
 func (s *Session) SealerDown(id wire.Peer) (moved bool) {
 	if moved = s.link.SealerDown(id, s.env.Now()); moved {
