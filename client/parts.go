@@ -33,7 +33,9 @@ type transaction struct {
 	fingerprint   wire.Fingerprint // under id
 	verdicts      []verify.Verdict // what is proven, for each operation
 	// stalled is one more than the index of an operation whose last attempt was hopeless, or zero. The other parts then keep the deadline too.
-	stalled    int
+	stalled int
+	// rounds, once there has been a conflict, has for each operation the round of its next or present attempt, if that follows one.
+	rounds     []int
 	unfinished int // parts
 	heard      int // parts whose first attempt has ended
 	attempts   int // the most of any part
@@ -128,7 +130,7 @@ func (p *pending) divide(parts []*pending, routes *routing.Table) []*pending {
 }
 
 // fitParts returns writes with the parts among them divided by the map, or finished if they are no longer needed.
-// One that would only wait in vain for a shard that is down waits here instead.
+// One that would only wait in vain, for a shard that is down or for a part that is out of step, waits here instead.
 func (w *writer) fitParts(writes []*pending, routes *routing.Table) []*pending {
 	if !slices.ContainsFunc(writes, (*pending).isPart) {
 		return writes
@@ -140,7 +142,7 @@ func (w *writer) fitParts(writes []*pending, routes *routing.Table) []*pending {
 			fitted = append(fitted, p)
 		case p.part.isNeedless():
 			needless = append(needless, p)
-		case p.last.reason == Conflict && p.part.of.hasShardDown(routes) && !w.abandoned(p) &&
+		case p.last.reason == Conflict && (p.part.isAhead() || p.part.of.hasShardDown(routes)) && !w.abandoned(p) &&
 			remote.Now() < p.giveUpAt(w.client.options.WritePatience):
 			idle = append(idle, p)
 		default:
@@ -217,10 +219,38 @@ func (p *pending) recordPart() (revived bool) {
 	if v.reason == Expired && t.stalled != 0 {
 		*v = verdict{outcome: Refused, reason: Conflict} // It waits for the other shard.
 	}
+	p.part.countRound(v.reason == Conflict)
 	revived = v.reason == Expired && p.part.kept
 	t.inDoubt = t.inDoubt || !p.decided() && v.outcome != Refused && v.reason != IDTooOld
 	p.inDoubt = p.inDoubt || t.inDoubt
 	return revived
+}
+
+// countRound follows each attempt, with the transaction's lock held. A first conflict joins the newest round, and a further one begins the next.
+func (p *part) countRound(conflicted bool) {
+	t, round := p.of, 0
+	if conflicted && t.rounds == nil {
+		t.rounds = make([]int, len(t.whole.Ops))
+	}
+	if len(t.rounds) == 0 {
+		return
+	}
+	own := t.rounds[p.Before : len(t.rounds)-int(p.After)]
+	if conflicted {
+		round = max(own[0]+1, slices.Max(t.rounds))
+	}
+	for i := range own {
+		own[i] = round
+	}
+}
+
+// isAhead reports whether another part is still in an earlier round. A shard holds a part for only a few epochs,
+// so parts that were each sent again by themselves could miss each other for ever.
+func (p *part) isAhead() bool {
+	t := p.of
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.rounds, func(round int) bool { return 0 < round && round < t.rounds[p.Before] })
 }
 
 // lastMove notes when a part met a change of primary, unless that is zero, and returns when one last did.

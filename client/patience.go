@@ -18,7 +18,7 @@ const (
 	// An appeal ends appealTime after the most patience, so an attempt that has run past that shortens it.
 	// It always has leastAppealTime, or a censor could hold attempts until none was left to reach the backups.
 	appealTime      = appealHeldAfter + appealTimeout
-	leastAppealTime = 4 * time.Second
+	leastAppealTime = 2 * appealHeldAfter
 )
 
 // A patience is how much of its time a write has used.
@@ -44,6 +44,11 @@ func (p *patience) renewFrom(at, each time.Duration) {
 // limit returns when the most patience ends.
 func (p *patience) limit(each time.Duration) time.Duration {
 	return p.startedAt + max(each, mostPatience*each-p.renewed)
+}
+
+// lastCall returns when an attempt that is still unanswered is left for the appeal. No node that keeps to its own time holds one so long.
+func (p *patience) lastCall(each time.Duration) time.Duration {
+	return p.limit(max(0, each)) + appealTime - leastAppealTime
 }
 
 // appealWait returns how long an appeal may take that starts now.

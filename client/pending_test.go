@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A dishonest primary may apply a write that it says it refused. With another id it
@@ -89,15 +87,52 @@ func TestAnAttemptThatOutlastsThePatienceShortensTheAppeal(t *testing.T) {
 	})
 }
 
-// The last attempt begins just in time, and its node holds it for as long as any is awaited.
+// The last attempt begins just in time, and its node never answers.
 func TestAnAttemptThatIsHeldKeepsACommitWithinItsTime(t *testing.T) {
 	const each, promised = 10 * time.Second, 54 * time.Second
-	took := mostPatience*each + httpwire.MaxWait
-	var shown error
-	if all := took + (&patience{startedAt: remote.Now() - took}).appealWait(each); all > promised {
-		shown = fmt.Errorf("it takes %v", all)
+	synctest.Test(t, func(t *testing.T) {
+		w := &writer{client: &Client{options: Options{WritePatience: each}}}
+		s, began := &stream{sending: true}, remote.Now()
+		p := &pending{part: &part{of: new(transaction)}, patience: patience{startedAt: began}}
+		time.Sleep(mostPatience * each)
+		w.launch(s, []*pending{p, {patience: patience{startedAt: remote.Now()}}}, nil)
+		var ended []*pending
+		for ; len(ended) == 0 && remote.Now()-began < time.Hour; ended = s.takeOverheld(remote.Now(), each) {
+			time.Sleep(watchInterval)
+		}
+		took := remote.Now() - began
+		if all := took + p.appealWait(each); len(ended) != 1 || all > promised || took-mostPatience*each <= httpwire.DefaultTxnWait {
+			t.Errorf("%d attempts were ended after %v, and the appeal after %v", len(ended), took, all)
+		}
+	})
+}
+
+// The TypeScript client has the same case, in js/test/patience.test.js.
+func TestPartsThatHaveMissedEachOtherAreSentAgainTogether(t *testing.T) {
+	conflict, lost := verdict{outcome: Refused, reason: Conflict}, verdict{reason: Unreachable}
+	of := &transaction{whole: wire.Txn{Ops: make([]wire.Op, 2)}}
+	var parts [2]pending
+	for i := range parts {
+		parts[i].part = &part{Txn: wire.Txn{Ops: of.whole.Ops, Before: uint8(i), After: uint8(1 - i)}, of: of}
 	}
-	known.Bug(t, "commit-outlasts-its-patience", shown)
+	for n, step := range []struct {
+		ends  int
+		as    verdict
+		waits [2]bool
+	}{
+		{0, conflict, [2]bool{}}, // The other may have just reached its shard.
+		{0, conflict, [2]bool{}},
+		{1, conflict, [2]bool{}},
+		{0, conflict, [2]bool{true, false}},
+		{1, conflict, [2]bool{}},
+		{1, conflict, [2]bool{false, true}},
+		{0, lost, [2]bool{}},
+	} {
+		parts[step.ends].record(step.as, time.Hour, outcomes.Date{})
+		if got := [2]bool{parts[0].part.isAhead(), parts[1].part.isAhead()}; got != step.waits {
+			t.Errorf("after step %d, that the parts wait is %v, want %v", n, got, step.waits)
+		}
+	}
 }
 
 // The other part may be at a silent node, which takes longer to notice than a conflict takes to come.

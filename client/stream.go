@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -66,9 +67,10 @@ type stream struct {
 // A flight is one message of writes.
 type flight struct {
 	sentAt     time.Duration
-	loadBytes  int64      // that were unanswered on its link then, its own included
-	writes     []*pending // nil once answered or recalled
-	bytes      []int32    // of credit; zero once answered
+	lastCall   time.Duration // the earliest of its writes'
+	loadBytes  int64         // that were unanswered on its link then, its own included
+	writes     []*pending    // nil once answered or recalled
+	bytes      []int32       // of credit; zero once answered
 	unanswered int
 }
 
@@ -85,6 +87,14 @@ func (s *stream) takeIf(chosen func(*pending) bool, v verdict) (taken []*pending
 		}
 	}
 	return taken
+}
+
+// takeOverheld takes the writes whose last call has come. The time on a slow link is not counted.
+func (s *stream) takeOverheld(at, each time.Duration) []*pending {
+	if s.narrowBytes > 0 || !slices.ContainsFunc(s.flights, func(f *flight) bool { return at >= f.lastCall }) {
+		return nil
+	}
+	return s.takeIf(func(p *pending) bool { return at >= p.lastCall(each) }, verdict{reason: timedOut})
 }
 
 // oldest returns a write of the oldest flight that still has one, or nil.
@@ -436,8 +446,9 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
 	f := &flight{sentAt: remote.Now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
 	earlierBytes := s.unansweredBytes
+	f.lastCall = writes[0].lastCall(w.client.options.WritePatience)
 	for i, p := range writes {
-		f.bytes[i] = int32(p.Size())
+		f.bytes[i], f.lastCall = int32(p.Size()), min(f.lastCall, p.lastCall(w.client.options.WritePatience))
 		s.unansweredBytes += int64(f.bytes[i])
 	}
 	f.loadBytes = s.unansweredBytes + s.besideBytes

@@ -326,6 +326,7 @@ func (w *writer) run() {
 		}
 		if watch {
 			w.watch()
+			w.endOverheld()
 			w.keepDate()
 		}
 		w.releaseTxns(t, sweep)
@@ -398,6 +399,21 @@ func (w *writer) followTable() *routing.Table {
 	}
 	w.routes = t
 	return t
+}
+
+// endOverheld ends the attempts that would leave their appeals too little time.
+func (w *writer) endOverheld() {
+	var ended []*pending
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, l := range w.lanes {
+		if l.stream != nil {
+			ended = append(ended, l.stream.takeOverheld(remote.Now(), w.client.options.WritePatience)...)
+		}
+	}
+	if len(ended) > 0 {
+		go w.settle(ended)
+	}
 }
 
 // followPrimaries moves the writes whose primary has been replaced, without

@@ -1,5 +1,5 @@
 # A transaction could take far longer than the manual's 54 s
-State: open
+State: fixed
 Kind: broken promise
 Found by: reading the code
 Test: `TestChangesOfPrimaryGiveATransactionNoMoreTimeThanDoubtDoes`, `TestAnAttemptThatOutlastsThePatienceShortensTheAppeal`, and their twins in `js/test/transactions.test.js`
@@ -10,7 +10,7 @@ Test: `TestChangesOfPrimaryGiveATransactionNoMoreTimeThanDoubtDoes`, `TestAnAtte
 
 **Fix.** One rule, in `client/patience.go` and `js/src/patience.ts`. Renewals and doubt together give three times the patience, and an appeal is awaited until 24 s after that. The two cases now take 53.5 and 53.6 s.
 
-**Cost.** A transaction that meets changes of primary for over 30 s is now refused. One that a censor holds to the end has as little as 4 s for its appeal, or 2 s in TypeScript. It may then end `unknown`, though the backups go on with it.
+**Cost.** A transaction that meets changes of primary for over 30 s is now refused. One that a censor holds to the end has as little as 3 s for its appeal, or 2 s in TypeScript. It may then end `unknown`, though the backups go on with it.
 
-**What is open.** Attempts are not cut short, since their answers are worth more than the bound. So a node that holds one beyond its own 20 s can still add up to 10 s.
-`TestAnAttemptThatIsHeldKeepsACommitWithinItsTime` works that out from the rule, and is expected to fail. It was not seen on real processes.
+**A second cause.** Attempts were not cut short, so a node that held one beyond its own 20 s could add up to 10 s in Go. An attempt now ends when only the least time for an appeal is left, which is 3 s.
+That is over 20 s after the last one can begin, so no node that keeps to its time is cut off. `TestAnAttemptThatIsHeldKeepsACommitWithinItsTime` shows it. TypeScript already ended each request after 22 s.

@@ -1,5 +1,5 @@
 # A starved client's transactions end as `conflict`, because their parts keep missing each other
-State: open
+State: fixed
 Kind: broken promise
 Found by: "many transactions, while a primary dies" in `js/test/transactions.test.js`, beside busy loops
 Test: "parts that have missed each other are sent again together" in `js/test/patience.test.js`
@@ -18,4 +18,8 @@ A second cause lies behind that one. So starved a cluster takes 9 to 19 transact
 | A patience of 100 s, only to measure | All were sealed in both runs, the last about 25 and 40 s after the kill. So that cluster needs longer than the default patience, however the parts are sent |
 
 Sending all parts whenever one is sent was not tried. A part would then have several attempts under way, and a refusal of one would no longer show that it was not applied.
-The first test is unchanged, and so still needs a machine that can fail over and seal 200 transactions within a publisher's patience.
+
+**Fix.** Both clients count rounds of conflicts. A part's first conflict has it sent again at once, since a partner may have just reached its shard. After a further one it waits for the parts that
+are still in the round before, and they go together. A part that failed for another reason holds up none, which is what was wrong with the first thing that we tried. `TestPartsThatHaveMissedEachOtherAreSentAgainTogether` is the Go test.
+
+The second cause is no fault of the protocol. The first test is unchanged, and so still needs a machine that can fail over and seal 200 transactions within a publisher's patience. It was not run beside 30 loops again.

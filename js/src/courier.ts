@@ -9,7 +9,7 @@ import { type Consignment, type Ending, Lanes } from "./lanes.js";
 import { isLargePart, type LargeTurns } from "./large.js";
 import { isFinal } from "./outcome.js";
 import { Patience } from "./patience.js";
-import { awaitsSuccessor, type Commit, keepsDeadline, type Pending, review, whyUnknown } from "./pending.js";
+import { awaitsSuccessor, type Commit, isAhead, keepsDeadline, type Pending, review, whyUnknown } from "./pending.js";
 import { type Path, Routes, type WritePort } from "./primaries.js";
 import { Resends } from "./resends.js";
 import { type Content, type Operation, type Part, sizeOf } from "./signing.js";
@@ -74,7 +74,7 @@ export class Courier {
 
   /**
    * Attempts the writes of one group, or the operations of a transaction, until each is decided or out of
-   * time. None waits for another's attempt to end. It passes each write that is out of time to `giveUp`.
+   * time. None waits for another's attempt to end, but for a part that is out of step. It passes each write that is out of time to `giveUp`.
    */
   async persist(writes: Pending[], commit?: Commit, giveUp?: (p: Pending) => void): Promise<void> {
     const { closed, dates } = this.port;
@@ -102,11 +102,13 @@ export class Courier {
       if (due.length > 0 || open === 0) wake?.();
     };
     for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, MAX_PAUSE_MS)) {
-      const some = due.splice(0);
+      const waits = (p: Pending) => !closed.aborted && !commit?.finished.length && isAhead(p, commit);
+      const some = due.filter((p) => !waits(p));
+      due.splice(0, due.length, ...(commit ? due.filter(waits) : []));
       if (closed.aborted) for (const p of some) p.last = CANCELED;
       if (closed.aborted || commit?.finished.length) some.forEach(finish);
-      else await this.attempt(some, ended, commit);
-      if (due.length === 0 && open > 0) await new Promise<void>((resolve) => (wake = resolve));
+      else if (some.length > 0) await this.attempt(some, ended, commit);
+      if (due.every(waits) && open > 0) await new Promise<void>((resolve) => (wake = resolve));
       if (open === 0) return;
       // After a conflict, another shard may be about to say that a condition has failed.
       if (due.some((p) => p.last.reason === "conflict")) pause = MAX_PAUSE_MS;

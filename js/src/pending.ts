@@ -30,6 +30,8 @@ export interface Pending {
   losses?: number;
   /** Its next attempt keeps the deadline. It is undefined until the first has ended. */
   hopeless?: boolean;
+  /** If its next or present attempt follows a conflict, the round of that. A first conflict joins the newest, and a further one begins the next. */
+  round?: number;
   /** Its present attempt has kept the deadline. */
   kept?: boolean;
   /** Its patience has not ended, but its id is too old for another deadline. */
@@ -67,6 +69,13 @@ export function pendingOf(ticket: Ticket): Pending {
 export const keepsDeadline = (p: Pending, commit: Commit | undefined): boolean =>
   (commit?.pending ?? [p]).some(({ hopeless }) => hopeless ?? p.last.reason === "conflict");
 
+/**
+ * Reports whether another part is still in an earlier round than p. A shard holds a part for only a few epochs,
+ * so parts that were each sent again by themselves could miss each other for ever.
+ */
+export const isAhead = (p: Pending, commit: Commit | undefined): boolean =>
+  commit?.pending.some(({ round = 0 }) => round > 0 && round < (p.round ?? 0)) === true;
+
 /** A failover takes less than a span of beats, and those pass only while sealers run. */
 const isDownForLong = (p: Pending, now: Moment) => p.last.reason === "unreachable" && p.down === true && now.deadline(0) > p.ticket.deadline;
 
@@ -87,9 +96,11 @@ export function culpritOf({ finished, pending }: Commit): Pending {
 export function review(ended: Pending[], commit: Commit | undefined, now: Moment): Pending[] {
   for (const p of ended) if (p.last !== NO_ROOT) p.hopeless = isHopeless(p.last);
   const stalled = commit?.pending.some(({ hopeless }) => hopeless);
+  const newest = Math.max(0, ...(commit?.pending ?? []).map(({ round = 0 }) => round));
   for (const p of ended) {
     if (p.last.reason === "expired" && stalled) p.last = { outcome: "refused", reason: "conflict" };
     const { outcome, reason } = p.last;
+    p.round = reason === "conflict" ? Math.max((p.round ?? 0) + 1, newest) : 0;
     // An expiry shows that the write has waited, at the node or on the way. That of a kept deadline shows only that the shard is back.
     const late = reason === "expired" && !p.kept;
     if (late) p.ticket.expiries++;

@@ -176,14 +176,29 @@ describe("patience", { concurrency: true }, () => {
   });
 });
 
-test("parts that have missed each other are sent again together", { todo: "known bug parts-fall-out-of-step" }, async (t) => {
+test("parts that have missed each other are sent again together", async (t) => {
   const [log, attempts, conflict] = [new TestLog().seal(2), [0, 0], { outcome: "refused", reason: "conflict" }];
-  let runAhead;
-  const ranAhead = new Promise((resolve) => (runAhead = resolve));
-  // The upper shard's second answer is on a slow way back, so that shard has no part while the lower one gets more.
-  const lower = await servePrimary(t, () => (++attempts[0] === 4 && runAhead(true), conflict));
-  const upper = await servePrimary(t, () => (++attempts[1] === 1 ? conflict : undefined));
+  const [upperHeld, lowerRefused, lowerBack] = [0, 1, 2].map(() => {
+    const signal = {};
+    signal.promise = new Promise((resolve) => (signal.resolve = resolve));
+    return signal;
+  });
+  let upperAnswered = false;
+  const lower = await servePrimary(t, async () => {
+    if (++attempts[0] === 3) return lowerBack.resolve(upperAnswered);
+    if (attempts[0] === 2) lowerRefused.resolve(await upperHeld.promise);
+    return conflict;
+  });
+  // The upper shard's second answer is on a slow way back, so that shard has no part while the lower one could get more.
+  const upper = await servePrimary(t, async () => {
+    if (++attempts[1] !== 2) return attempts[1] === 1 ? conflict : undefined;
+    upperHeld.resolve();
+    await lowerRefused.promise;
+    await sleep(2000);
+    upperAnswered = true;
+    return conflict;
+  });
   const publisher = await publisherOf(t, configOf(log, [await serveShards(t, log, [lower, upper])]), { patienceMs: 1e6 });
   void publisher.commit({ writes: two });
-  assert.ok(!(await Promise.race([ranAhead, sleep(10_000, false, { ref: false })])), "one part was sent twice without the other");
+  assert.ok(await lowerBack.promise, "one part was sent again without the other");
 });
