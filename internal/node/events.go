@@ -9,7 +9,6 @@ import (
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
-	"github.com/shardroot/shardroot/internal/node/txn"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -167,10 +166,9 @@ func (n *Node) onChecked(a *intake.Arrival) {
 }
 
 // computed follows the computing of some batches of a shard, before they are attested.
-func (n *Node) computed(s *shards.Shard, batches []*replica.Batch, offering *txn.Offering) {
+func (n *Node) computed(s *shards.Shard, batches []*replica.Batch) {
 	last := batches[len(batches)-1]
 	n.appeals.Computed(s, batches)
-	n.parts.Offered(s, offering)
 	n.links.GiveRefunds(s, batches)
 	n.terms.Send(s, last.Seq)
 	likelyCut := n.schedule.OfRound(s, batches[0].Seq, last.Seq)

@@ -1,5 +1,5 @@
 # A burst of transactions can make another publisher's plain writes miss a seal
-State: open
+State: fixed
 Kind: broken promise
 Found by: a model that traced backlogs of transactions
 Test: `TestAHugeBurstOfTransactionsDelaysNoOthersPlainWrite`
@@ -21,8 +21,15 @@ These are the late ones of 180 plain writes in the simulation:
 In two pairs of runs with four real nodes on one core and epochs of 2 s, the slowest plain write took 2.2 and 2.3 s, from 3.0 and 3.0. As many transactions were sealed.
 It costs such a shard one more batch in each round that has both kinds. Shards that offer early keep one batch.
 
-**What is left.** A first batch of parts that takes longer than a whole epoch is still ahead of the next epoch's plain writes. Only a limit on a round that has never been tried would end that,
+**What was left.** A first batch of parts that took longer than a whole epoch was still ahead of the next epoch's plain writes. Only a limit on a round that has never been tried would end that,
 and it would cost an epoch to the bursts that fit.
 
 **With [a seal each second](../seal-schedule.md),** every shard that has both kinds closes its plain writes first, unless it needs a whole beat for its offers. In the simulation with beats of 2 s, the slowest
 plain write that was answered took 1.7 s beside 300 transactions, 2.7 s beside 600, and 5.7 s beside 1,000 or 1,500. Those fill the links for longer than the limit, which no schedule makes up for.
+
+**Fix.** A node that has plain writes now tries at most three times the parts that it has had time for, or 450 parts of one key for each core if it has had none. The plain writes that follow a late batch
+need all of it on the links first, so nothing but a limit keeps them from waiting. With beats of 2 s, no plain write now misses a seal beside 600, 1,500 or 3,000 transactions. Without the limit the slowest took 2.7 s in each.
+
+**Cost.** The first large burst on such a node takes up to two epochs more than it would have, if it would have fitted. A node without plain writes is not limited.
+
+The test had allowed one and a half beats, with beats of 1 s. No write that just misses a round can keep to that, with or without a burst. It now allows two gaps between seals, which is stricter for beats of 2 s.

@@ -1,5 +1,5 @@
 # With few pages, plain writes to the keys of some transactions slow all transactions
-State: open
+State: fixed
 Kind: broken promise
 Found by: a run of `record` on a new cluster
 
@@ -44,4 +44,7 @@ Nothing that the nodes have seen tells that transaction from the rest, so every 
 
 None was built. Ranking inserts above updates would suit the test, whose untouched transactions have only new keys, but no load of updates.
 
-**Tests.** `TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys` shows what is fixed. `TestTheFirstPlainWritesDelayNoOtherTransaction` tries other seeds, and is expected to fail.
+**Fix.** The proof takes the pages as given, and they are not. [Favoured parts now get pages of their own](../favoured-pages.md), so a transaction that has been dropped once needs no other, and the marks are gone.
+None takes longer than it can without the plain writes, which is two epochs. That needs a free slot for each, which a shard with few pages has, unless its registry was made with a few dozen slots.
+
+**Tests.** `TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys` has shards of 16 slots. `TestTheFirstPlainWritesDelayNoOtherTransaction` has 64, and judges the slowest transaction of each of 200 seeds.

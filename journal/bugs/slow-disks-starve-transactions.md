@@ -1,5 +1,5 @@
 # With slow disks on all nodes, transactions nearly stopped
-State: open
+State: fixed
 Kind: broken promise
 Found by: a sweep of fsync delays for [another bug](halving-starves-transactions.md)
 Test: `TestT10SlowDisksStarveNoTransactions`, `TestDisksThatTakeMostOfAnEpochStarveNoTransactions`
@@ -14,5 +14,6 @@ The same runs now seal 700 to 780 a second, and 200 to 650 on fewer cores. [Slow
 
 **Cost.** None while the quickest append takes under 2% of an epoch. Above that, plain writes are closed earlier by twice the excess. That cost them 0.1 s at delays of 100 and 200 ms, and saved them 1.4 s at 300.
 
-**What is left.** From about a third of a beat on, a notice and two appends outlast the beat, and [no transaction lands](../../docs/protocol.md#transactions), as before.
-[A fixed schedule](../seal-schedule.md#transactions) has since replaced those rounds, and [that limit is the same](../one-commitment.md#slow-shards).
+**What was left.** From about a third of a beat on, a notice and two appends outlasted the beat, and no transaction landed. [A fixed schedule](../seal-schedule.md#transactions) replaced those rounds, with the same limit.
+
+**Fix.** A slow shard now offers for [every second or fourth epoch](../strides.md). Transactions land with fsyncs of up to 1.5 s. With slower ones the shards keep changing primaries, and most plain writes are refused too.

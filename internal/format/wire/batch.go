@@ -32,6 +32,8 @@ type Requests struct {
 	// CutSeq, with Parts, is the seq of the sealed cut that the batch was closed on. No offer overwrites
 	// a plain write of a later batch.
 	CutSeq uint64
+	// Favoured is how many of the Parts, from the first, are to get pages of their own (T3). It is zero with FlatIDs.
+	Favoured uint16
 	// Date, unless zero, is the only epoch in which the batch may take effect. Each of its Writes then leaves a version (H1).
 	Date uint64
 	// Kept has the prefixes under which the writes and the parts leave versions, in order of first use (H2).
@@ -85,8 +87,9 @@ func (b *Batch) Date() uint64 {
 	return 0
 }
 
-// MaxOfferLead is by how many epochs the date of a batch with parts may follow its judged epoch: an offbeat, and then a beat.
-const MaxOfferLead = 2
+// MaxStride is by how many epochs the date of a batch with parts may follow its judged epoch. A shard's stride is a power
+// of two, and it offers only for the epochs that are multiples of that, so shards of any strides meet (T10).
+const MaxStride = 4
 
 // OfferEpoch returns the only epoch that may take the batch's parts (T4).
 func (b *Batch) OfferEpoch() uint64 { return max(b.Date(), b.Judged+1) }
@@ -232,7 +235,7 @@ func (b *Batch) walkDated(c *codec.C, kind uint8) {
 	if !c.Decoding() {
 		return
 	}
-	if r.Date = date; date <= b.Judged || len(r.Parts) > 0 && date-b.Judged > MaxOfferLead {
+	if r.Date = date; date <= b.Judged || len(r.Parts) > 0 && date-b.Judged > MaxStride {
 		c.Fail("a batch cannot be sealed at its date")
 	}
 	for i := range r.Writes {
@@ -258,6 +261,11 @@ func (b *Batch) walkAction(c *codec.C, kind, version uint8) {
 		codec.List(c, &r.Parts)
 		if codec.Uint(c, &r.CutSeq); len(r.Parts) == 0 || len(r.Parts) > MaxParts || r.CutSeq >= b.Seq {
 			c.Fail("a batch has no parts or too many, or does not follow its cut")
+		}
+		if version == BatchVersion {
+			if codec.Uint(c, &r.Favoured); int(r.Favoured) > len(r.Parts) {
+				c.Fail("a batch favours more parts than it has")
+			}
 		}
 		if kind&^provisionalBit == keptKind {
 			r.walkKept(c, version)

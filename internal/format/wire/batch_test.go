@@ -20,8 +20,8 @@ var batchSamples = []struct {
 	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}}, "04", "00" + "01" + sampleWrite},
 	{&Requests{Writes: []Write{{ID: RequestID{Bound: true}, Key: []byte("k"), Delete: true}}}, "04", "00" + "01" + sampleID + "0500016b00"},
 	{
-		&Requests{Parts: []Txn{{ID: RequestID{Bound: true}, Ops: []Op{{Kind: OpDelete, Key: []byte("d")}}}}, CutSeq: 2, Provisional: true},
-		"04", "41" + "00" + "01" + sampleID + "01" + "050001640000" + "0000" + "02",
+		&Requests{Parts: []Txn{{ID: RequestID{Bound: true}, Ops: []Op{{Kind: OpDelete, Key: []byte("d")}}}}, CutSeq: 2, Provisional: true, Favoured: 1},
+		"04", "41" + "00" + "01" + sampleID + "01" + "050001640000" + "0000" + "02" + "01",
 	},
 	{&SplitOff{To: 9, At: []byte("m")}, "02", "00" + "09016d"},
 	{&SplitOff{To: 9, At: []byte("m"), FirstSeq: 7}, "03", "04" + "09016d07"},
@@ -36,7 +36,7 @@ var batchSamples = []struct {
 	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}, Date: 6, Kept: kept.Prefixes{{Prefix: "k"}}}, "04", "0706" + "00" + "01" + sampleWrite + sampleKept},
 	{
 		&Requests{Parts: []Txn{{Ops: []Op{{Kind: OpDelete, Key: []byte("k")}}}}, CutSeq: 2, Provisional: true, Date: 5, Kept: kept.Prefixes{{Prefix: "k"}}},
-		"04", "0705" + "43" + "00" + "01" + sampleID + "01" + "0100016b0000" + "0000" + "02" + sampleKept,
+		"04", "0705" + "43" + "00" + "01" + sampleID + "01" + "0100016b0000" + "0000" + "02" + "00" + sampleKept,
 	},
 	{
 		&Requests{Parts: []Txn{{Ops: []Op{{Kind: OpDelete, Key: []byte("k")}}, ofWrite: true}}, CutSeq: 2, FlatIDs: true, Kept: kept.Prefixes{{Prefix: "k"}}},

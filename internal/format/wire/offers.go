@@ -74,8 +74,6 @@ type Offers struct {
 	Units []Commitment
 	// Failed has the batch's parts whose conditions are false. It is a hint, and not attested.
 	Failed []Fingerprint
-	// Contested, another hint, has those with a key that plain writes or other parts have lately had.
-	Contested Bitmap
 }
 
 // Walk implements codec.Walker.
@@ -85,12 +83,11 @@ func (o *Offers) Walk(c *codec.C) {
 	codec.Uint(c, &o.Work)
 	codec.List(c, &o.List)
 	walkFingerprints(c, &o.Failed)
-	o.Contested.Walk(c)
 	o.All.Walk(c)
 	codec.List(c, &o.Units)
 }
 
-// Sum returns the hash of all that a backup computes of o, which is all but the terms and the hints.
+// Sum returns the hash of all that a backup computes of o, which is all but the terms and the hint.
 func (o *Offers) Sum() Hash {
 	computed := Offers{List: o.List, All: Commitment{Data: o.All.Data}, Units: make([]Commitment, len(o.Units))}
 	for i := range o.Units {

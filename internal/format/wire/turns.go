@@ -17,9 +17,9 @@ type Backlog struct {
 	Room, LateRoom uint32
 	// WasLate says that a recent round of the node was. Parts that were decided long ago can make this one seem so.
 	WasLate bool
-	// Slow says that one of its shards offers only for beats, and so counts on the offbeats between them being sealed.
-	Slow  bool
-	Parts []WaitingPart
+	// Stride, if it is over one, is the longest of its shards'. It then counts on the offbeats being sealed.
+	Stride uint8
+	Parts  []WaitingPart
 }
 
 // Walk implements codec.Walker.
@@ -28,11 +28,19 @@ func (b *Backlog) Walk(c *codec.C) {
 	codec.Uint(c, &b.Room)
 	codec.Uint(c, &b.LateRoom)
 	c.Bool(&b.WasLate)
-	c.Bool(&b.Slow)
+	if codec.Uint(c, &b.Stride); b.Stride > MaxStride {
+		c.Fail("a stride is too long")
+	}
 	if codec.List(c, &b.Parts); len(b.Parts) > MaxBacklog {
 		c.Fail("a backlog has too many parts")
 	}
 }
+
+// SitsOut reports whether some shard of the node makes no offers for an epoch.
+func (b *Backlog) SitsOut(epoch uint64) bool { return b.Stride > 1 && epoch%uint64(b.Stride) != 0 }
+
+// MostGrowth is how many times as much work a round may try as the last had time for.
+const MostGrowth = 3
 
 // LateRound reports whether more than an eighth of a round's work has missed its seal.
 func LateRound(offered, timely int) bool { return (offered-timely)*8 > offered }

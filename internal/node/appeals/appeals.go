@@ -240,7 +240,7 @@ func (d *Docket) endOf(s *shards.Shard, a *appeal) (_ wire.Result, ended bool) {
 		return unknown, true
 	}
 	// No copy can be taken any more, and none was (T9).
-	lastOffer := a.lastEpoch + wire.MaxOfferLead - 1
+	lastOffer := a.lastEpoch + wire.MaxStride - 1
 	return replica.GivenUp, a.offered && s.Epoch() >= max(a.endEpoch, lastOffer) && s.Holds() && s.Recalls(a.part.ID)
 }
 

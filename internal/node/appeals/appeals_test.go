@@ -132,7 +132,7 @@ func TestAnAppealedPartIsNotGivenUpWhileADatedOfferMayTakeIt(t *testing.T) {
 	var lastOffer uint64
 	for _, sent := range b.Sent {
 		if m, ok := sent.Message.(*wire.Appeal); ok {
-			lastOffer = m.LastEpoch - 1 + wire.MaxOfferLead
+			lastOffer = m.LastEpoch - 1 + wire.MaxStride
 		}
 	}
 	if got := b.answers[1]; got != replica.GivenUp || b.Session.Epoch() != lastOffer {

@@ -6,7 +6,6 @@
 package offers
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -26,9 +25,8 @@ type Plain struct {
 
 // A List is the offers of one batch.
 type List struct {
-	offers    []wire.Offer
-	failed    []wire.Fingerprint
-	contested []uint64 // the hashes of the parts' keys that plain writes have written, or that several parts would
+	offers []wire.Offer
+	failed []wire.Fingerprint
 	// All is the version in which every offer is taken.
 	All   *store.Version
 	slots []uint32 // that the offers change, ascending
@@ -38,13 +36,12 @@ type List struct {
 type use struct {
 	plain, written bool
 	checkers       []uint16
-	writers        int // among the parts
 }
 
 // Make returns the offers for the parts of an arranged trial. cut has the plain writes since the sealed cut.
 func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) (*List, error) {
 	l := &List{offers: make([]wire.Offer, 0, len(parts))}
-	uses, lastOn, rehashed := l.usesOf(parts, cut), map[int]uint16{}, 0
+	uses, lastOn, rehashed := usesOf(parts, cut), map[int]uint16{}, 0
 	for i := range parts {
 		part := &parts[i]
 		own := part.Own()
@@ -115,27 +112,17 @@ func (u *use) bars(kind wire.OpKind) bool {
 	return u.written || kind != wire.OpCheck && u.plain
 }
 
-func (l *List) usesOf(parts []wire.Txn, cut []Plain) map[string]*use {
+func usesOf(parts []wire.Txn, cut []Plain) map[string]*use {
 	uses := map[string]*use{}
 	for i := range parts {
 		for _, op := range parts[i].Own() {
-			u := uses[string(op.Key)]
-			if u == nil {
-				u = new(use)
-				uses[string(op.Key)] = u
-			}
-			if op.Kind == wire.OpCheck {
-				continue
-			}
-			if u.writers++; u.writers == 2 {
-				l.contested = append(l.contested, maphash.Bytes(keySeed, op.Key))
-			}
+			uses[string(op.Key)] = new(use)
 		}
 	}
 	for _, batch := range cut {
 		for i := range batch.Writes {
-			if u := uses[string(batch.Writes[i].Key)]; u != nil && batch.Applied[i] && !u.plain {
-				u.plain, l.contested = true, append(l.contested, maphash.Bytes(keySeed, batch.Writes[i].Key))
+			if u := uses[string(batch.Writes[i].Key)]; u != nil && batch.Applied[i] {
+				u.plain = true
 			}
 		}
 	}

@@ -31,6 +31,7 @@ type shard struct {
 	trial        *store.Trial
 	formatFour   bool
 	guessedPages int
+	favoured     int  // of each batch's parts
 	replays      bool // it makes no offers
 }
 
@@ -66,9 +67,9 @@ func (s *shard) offer(writes []wire.Write, parts []wire.Txn, primary bool) *wire
 	s.trial, err = s.store.Try(v, parts)
 	s.must(err)
 	if s.formatFour {
-		s.must(s.trial.Arrange(nil))
+		s.must(s.trial.Arrange(nil, 0))
 	}
-	if s.must(s.trial.Arrange(parts)); s.replays {
+	if s.must(s.trial.Arrange(parts, min(s.favoured, len(parts)))); s.replays {
 		return nil
 	}
 	list, err := offers.Make(s.trial, parts, []offers.Plain{{Writes: writes, Applied: applied}})
@@ -212,6 +213,9 @@ func addUpDeltas(t *testing.T, formatFour bool) {
 				parts[i].Ops = append(parts[i].Ops, randomOp(key))
 			}
 		}
+		if !formatFour {
+			primary.favoured, backup.favoured, third.favoured = epoch%13, epoch%13, epoch%13
+		}
 		attested := primary.offer(writes, parts, true)
 		if got := backup.offer(writes, parts, false); got.Hash != attested.Hash || got.List != nil {
 			t.Fatalf("epoch %d: the backup attests %+v, and the primary %x", epoch, got, attested.Hash)
@@ -285,6 +289,30 @@ func fillAndEmpty(t *testing.T, formatFour bool) {
 	}
 	if run("-"); s.version.SlotsUsed() > 2 {
 		t.Errorf("no records are in %d pages", s.version.SlotsUsed())
+	}
+}
+
+func TestT3FavouredPartsNeedNoOthersWhileTheShardHasSlots(t *testing.T) {
+	for count, wantNeeds := range map[int]int{20: 0, 55: 0, 100: 100 - 55} { // It has 64 slots.
+		s := newShard(t, 16<<20)
+		var parts []wire.Txn
+		var taken wire.Bitmap
+		for i := range count {
+			parts = append(parts, part(fmt.Sprintf("+k%02d", i*37%count)))
+			taken.Add(i)
+		}
+		s.favoured = count
+		needs := 0
+		for _, o := range s.offer(nil, parts, true).List {
+			needs += len(o.Needs)
+		}
+		if needs != wantNeeds {
+			t.Errorf("%d favoured parts need %d others, want %d", count, needs, wantNeeds)
+		}
+		s.take(parts, taken)
+		if records, _ := s.records(); len(records) != count {
+			t.Errorf("%d favoured parts left %d records", count, len(records))
+		}
 	}
 }
 

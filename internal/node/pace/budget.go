@@ -33,6 +33,7 @@ const (
 // cuts no further than to a little under what has been in time, and nothing if it had usual work and no limit. Any
 // cut is undone as soon as the leading sealer finds time to spare. See journal/turns.md.
 type Budget struct {
+	least                    float64 // the floor of a round that has one gap between seals
 	floor, limit, calmEpochs float64
 	proven                   float64 // the most work that has been in time, and has not been late since
 	wasLate                  bool    // the last epoch with any work
@@ -47,13 +48,23 @@ type Budget struct {
 
 // NewBudget returns a Budget that limits nothing until some offers are late.
 func NewBudget(interval time.Duration, cores int) *Budget {
-	return &Budget{floor: float64(cores) * LeastBudget(interval), limit: math.Inf(1)}
+	least := float64(cores) * LeastBudget(interval)
+	return &Budget{least: least, floor: least, limit: math.Inf(1)}
+}
+
+// SetGaps says for how many gaps between seals a round can work. The floor is for each of them.
+func (b *Budget) SetGaps(gaps float64) {
+	b.floor = b.least * max(1, gaps)
+	b.limit = max(b.limit, b.floor)
 }
 
 // LeastBudget returns the work that a Budget always allows for each core.
 func LeastBudget(interval time.Duration) float64 {
 	return float64(interval*floorPercent/100) / float64(assumedWriteCost)
 }
+
+// Restrain keeps a round from trying much more than has been in time. It is for a round that plain writes may have to follow.
+func (b *Budget) Restrain() { b.limit = min(b.limit, wire.MostGrowth*max(b.floor, b.proven)) }
 
 // Share returns how much of its backlog a shard may close now, given that of all shards.
 func (b *Budget) Share(own, all int) int {

@@ -41,7 +41,7 @@ type ComputerConfig struct {
 	// KeepsTerms reports whether s is computed with its opening terms.
 	KeepsTerms func(s *shards.Shard) bool
 	// Computed is called on the loop when some batches of s have their results, before they are attested.
-	Computed func(s *shards.Shard, batches []*replica.Batch, offering *txn.Offering)
+	Computed func(s *shards.Shard, batches []*replica.Batch)
 }
 
 // A Computer applies batches and moves commitments. It starts no job: a cores.Queue says which shards go when.
@@ -53,7 +53,7 @@ type Computer struct {
 	speed      *pace.Speed
 	aids       Aids
 	keepsTerms func(*shards.Shard) bool
-	computed   func(*shards.Shard, []*replica.Batch, *txn.Offering)
+	computed   func(*shards.Shard, []*replica.Batch)
 }
 
 // NewComputer returns a Computer.
@@ -136,7 +136,7 @@ func (c *Computer) Finish(t *Task, timed bool) {
 	}
 	s.Cold = t.cold
 	c.aids.Finish(s, t.batches, t.aids)
-	c.computed(s, t.batches, &t.offering)
+	c.computed(s, t.batches)
 }
 
 // reshapes reports whether a batch splits or merges its shard.

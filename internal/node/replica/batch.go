@@ -74,11 +74,12 @@ func EarliestDeadline(proofs *wire.PackedProofs) (earliest uint64) {
 type Computed struct {
 	Version *store.Version
 	wire.Commitment
-	Slice   *commitment.Slice // the shard's opening key; on a new base only
-	Applied []bool            // for each write, whether its condition held
-	Met     []bool            // for each part, whether its conditions did
-	Effects []wire.Txn        // the parts as a commit batch applies them, with their versions (H2)
-	Offers  *wire.Offers      // for the parts, unless this replica had no use for them
+	Slice    *commitment.Slice // the shard's opening key; on a new base only
+	Applied  []bool            // for each write, whether its condition held
+	Met      []bool            // for each part, whether its conditions did
+	Effects  []wire.Txn        // the parts as a commit batch applies them, with their versions (H2)
+	Favoured int               // how many of those get pages of their own
+	Offers   *wire.Offers      // for the parts, unless this replica had no use for them
 	// Trial is of the parts, for the commit batch. Guess, with Offers, is that batch's result if it takes them all.
 	Trial    *store.Trial
 	Guess    *Computed

@@ -83,10 +83,8 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 		r.plain.putOffAll()
 	}
 	date = max(pending, r.likelyDate(), r.keys.date)
-	offerEpoch := next
-	if r.parts.slow {
-		offerEpoch = r.epoch + wire.MaxOfferLead
-	}
+	stride := max(1, r.parts.stride)
+	offerEpoch := (r.epoch/stride + 1) * stride
 	if partsDue && date > offerEpoch && d.gaveWay < partRounds {
 		d.restsUntil = next
 	}
@@ -97,7 +95,7 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 	if r.kept.bytes == 0 {
 		date = pending
 	}
-	if withParts = partsDue && date <= offerEpoch; withParts && r.parts.slow {
+	if withParts = partsDue && date <= offerEpoch; withParts && offerEpoch > next {
 		date = offerEpoch
 	}
 	if withParts && r.epoch < d.restsUntil && r.kept.laterBytes > 0 {

@@ -14,6 +14,7 @@ import (
 // others are admitted again as if they had just come.
 
 // partEpochs is for how many epochs a part is tried, from its first batch on, unless it is still favoured then.
+// A slow shard offers it twice in any case, since its partners may have got theirs just too late for the first time.
 const partEpochs = 4
 
 // HeldUntil returns an epoch up to which a primary that has been sent a part is still trying it.
@@ -70,7 +71,7 @@ type partQueue struct {
 	backlog, ordered Load
 	turns            Turns
 	freeWork         int // of the backlog
-	slow             bool
+	stride           uint64
 }
 
 func (q *partQueue) add(p *Part) {
@@ -95,8 +96,8 @@ func (q *partQueue) joins(p *Part) bool {
 	return ok
 }
 
-// SetSlow says whether the next offers are to be for the epoch after the next (T10).
-func (r *Replica) SetSlow(slow bool) { r.parts.slow = slow }
+// SetStride has the next offers be for the next epoch that is a multiple of stride (T10).
+func (r *Replica) SetStride(stride uint64) { r.parts.stride = stride }
 
 // Backlog measures the parts that wait for a batch.
 func (r *Replica) Backlog() Load { return r.parts.backlog }
@@ -170,7 +171,9 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 			q.pending[p.Txn.Fingerprint()] = place{b, len(requests.Parts)}
 			q.joins(p)
 			requests.Parts, requests.CutSeq = append(requests.Parts, *p.Txn), r.base.Seq
-			size += p.load().Bytes
+			if size += p.load().Bytes; p.rank > 0 {
+				requests.Favoured = uint16(len(requests.Parts))
+			}
 			proofs.Add(&p.Txn.Proof)
 		}
 	}
@@ -229,7 +232,7 @@ func (r *Replica) releaseParts(b *Batch, dead bool) {
 }
 
 func (r *Replica) retry(p *Part, b *Batch, rank uint8) {
-	p.LastEpoch, p.satOut = cmp.Or(p.LastEpoch, b.Body.Judged+partEpochs), false
+	p.LastEpoch, p.satOut = cmp.Or(p.LastEpoch, b.Body.Judged+max(partEpochs, 2*r.parts.stride)), false
 	if p.rank = rank; rank > 0 && p.PassedBy == 0 {
 		// Giving it up here would drop all that come after it in its other shards.
 		p.LastEpoch = max(p.LastEpoch, r.epoch+1)

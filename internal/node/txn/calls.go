@@ -21,15 +21,19 @@ func (f *Flow) ReportBacklog() {
 		return
 	}
 	var waiting []*shards.Shard
+	plain := f.session.Epoch() < f.plainUntil
 	for _, s := range f.shards.Routes() {
-		if s.Leads() && s.Unanswered().Work > 0 {
+		if plain = plain || s.IntakeBytes() > 0; s.Leads() && s.Unanswered().Work > 0 {
 			waiting = append(waiting, s)
 		}
+	}
+	if plain {
+		f.budget.Restrain() // They would wait behind parts that prove too many, on the links and on the cores.
 	}
 	room := f.budget.Allows(math.MaxInt32)
 	backlog, senders := &wire.Backlog{Home: f.session.Home(), Room: uint32(room), WasLate: f.budget.WasLate()}, replica.Senders{}
 	for i, s := range waiting {
-		backlog.Slow = backlog.Slow || f.skipsOffbeats(s)
+		backlog.Stride = max(backlog.Stride, uint8(f.stride(s)))
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
 		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, f.budget.Share(s.FreeWork(), f.all.freeWork))
 	}

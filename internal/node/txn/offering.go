@@ -76,9 +76,9 @@ func (o *Offering) TryParts(results []replica.Computed, i int) (err error) {
 	}
 	r.Met, r.Effects = r.Trial.Met, withVersions(&batch.Body, r.Trial.Changes)
 	if !requests.Provisional {
-		return r.Trial.Arrange(nil)
+		return r.Trial.Arrange(nil, 0)
 	}
-	if !o.wanted || i < len(o.batches)-1 {
+	if r.Favoured = int(requests.Favoured); !o.wanted || i < len(o.batches)-1 {
 		return nil
 	}
 	cut := slices.Clip(o.earlier)
@@ -87,7 +87,7 @@ func (o *Offering) TryParts(results []replica.Computed, i int) (err error) {
 			cut = append(cut, offers.Plain{Writes: b.Body.Writes(), Applied: results[b.Seq-o.batches[0].Seq].Applied})
 		}
 	}
-	if err := r.Trial.Arrange(r.Effects); err != nil {
+	if err := r.Trial.Arrange(r.Effects, r.Favoured); err != nil {
 		return err
 	}
 	if o.made, err = offers.Make(r.Trial, r.Effects, cut); err == nil {
@@ -110,7 +110,7 @@ func Take(before *replica.Computed, commit *wire.Commit) (*store.Version, error)
 	if before.Trial == nil {
 		return nil, errNoParts
 	}
-	if err := before.Trial.Arrange(before.Effects); err != nil {
+	if err := before.Trial.Arrange(before.Effects, before.Favoured); err != nil {
 		return nil, err
 	}
 	return before.Trial.Take(before.Effects, commit.Taken)
@@ -127,12 +127,4 @@ func withVersions(body *wire.Batch, changes func(*wire.Op) bool) []wire.Txn {
 		parts[i] = requests.Parts[i].WithVersions(requests.Kept, body.OfferEpoch(), changes)
 	}
 	return parts
-}
-
-// Offered follows the job on the loop, before its batches are attested.
-func (f *Flow) Offered(s *shards.Shard, o *Offering) {
-	if o.leads && o.made != nil {
-		last := o.batches[len(o.batches)-1]
-		last.Offers.Contested = partsOf(s).contested.Mark(o.made, last.Body.Parts(), f.session.Epoch())
-	}
 }

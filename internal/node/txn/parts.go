@@ -11,6 +11,9 @@ import (
 
 // This file fits the parts of transactions into the rounds (T2).
 
+// After a batch of plain writes, more are expected for plainEpochs.
+const plainEpochs = 3
+
 // Count brings the rounds and the window up to date with the parts of s.
 //
 // Parts cannot be closed early to make room, and a refund does not say that they are done with. Instead, as many as two
@@ -34,20 +37,15 @@ func (f *Flow) Count(s *shards.Shard) {
 // MayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
 // that is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (f *Flow) MayOffer(s *shards.Shard) bool {
-	if f.skipsOffbeats(s) && (f.session.Interim() || !f.rounds.Noticed()) {
-		return false // It would be late, and still busy as the next whole beat began.
+	if stride := f.stride(s); stride > 1 && (f.session.Epoch()%stride != 0 || !f.rounds.Noticed()) {
+		return false // It would be late, and still busy as its next stride began.
 	}
 	return s.Unanswered().Work > 0 && !f.reshapes(s)
 }
 
-// slow reports whether the offers of s need the whole time from one beat to the next.
-func (f *Flow) slow(s *shards.Shard) bool {
-	return partsOf(s).pace.Slow(f.beat()) || f.passage.Outlasts(f.session.Settings().SealGap())
-}
-
-// skipsOffbeats reports whether s offers only just after a beat, in a batch that is dated for the next.
-func (f *Flow) skipsOffbeats(s *shards.Shard) bool {
-	return f.session.Settings().SealGap() < f.session.Interval() && f.slow(s)
+// stride returns how many epochs the offers of s need.
+func (f *Flow) stride(s *shards.Shard) uint64 {
+	return max(partsOf(s).pace.Stride(f.beat()), f.passage.Stride(f.session.Settings().SealGap()))
 }
 
 func (f *Flow) beat() uint64 { return f.session.BeatOf(f.session.Epoch()) }
@@ -76,18 +74,20 @@ func (f *Flow) Next(s *shards.Shard, writesDue bool) (work int, now bool) {
 		return 0, true
 	}
 	// Plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
-	// A slow shard cannot spare the time, but they must not share a date.
-	if t := partsOf(s); !t.yielded && s.IntakeBytes() > 0 && (!f.slow(s) || f.skipsOffbeats(s)) {
+	if t := partsOf(s); !t.yielded && s.IntakeBytes() > 0 {
 		t.yielded = true
 		return 0, true
 	}
-	partsOf(s).due = false
-	s.SetSlow(f.skipsOffbeats(s))
+	partsOf(s).due, partsOf(s).stride = false, f.stride(s)
+	s.SetStride(partsOf(s).stride)
 	return max(1, f.budget.Share(s.FreeWork(), f.all.freeWork)), true
 }
 
 // Closed follows each batch of requests that s closes.
 func (f *Flow) Closed(s *shards.Shard, batch *replica.Batch) {
+	if len(batch.Body.Writes()) > 0 {
+		f.plainUntil = f.session.Epoch() + plainEpochs
+	}
 	if s.Offering() {
 		partsOf(s).seq, partsOf(s).work = batch.Seq, batch.Work()-len(batch.Body.Writes())
 	}
@@ -117,16 +117,17 @@ func (f *Flow) Sealed(age time.Duration) {
 	for _, s := range f.shards.Routes() {
 		t := partsOf(s)
 		if t.seq != 0 && s.Offering() {
-			continue // for the seal after this
+			continue // for a later seal
 		}
-		if t.seq != 0 && !cut && !f.slow(s) {
-			t.pace.Sealed(f.beat(), timely(s))
+		if t.seq != 0 && !cut {
+			t.pace.Sealed(t.stride, f.beat(), timely(s))
 		}
 		// Parts of a round that were closed only now would hold up the shard for a whole epoch.
 		// A slow shard's go with the first batch after the notice, since each append before theirs takes long.
-		if t.seq, t.due, t.yielded = 0, f.slow(s) && f.MayOffer(s), false; t.due {
+		if t.seq, t.due, t.yielded = 0, f.stride(s) > 1 && f.MayOffer(s), false; t.due {
 			f.shards.Touch(s)
 		}
 	}
+	f.budget.SetGaps(f.passage.Leaves(f.session.Settings().SealGap()))
 	f.renewCalls()
 }

@@ -6,7 +6,6 @@ package txn
 
 import (
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/offers"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/session"
@@ -46,6 +45,8 @@ type Flow struct {
 	budget  *pace.Budget
 	passage pace.Passage
 	all     loads // of all shards
+	// Until this epoch, more plain writes are expected.
+	plainUntil uint64
 
 	// told is the last backlog that the leading sealer was told of.
 	told   []wire.WaitingPart
@@ -61,14 +62,13 @@ type loads struct {
 
 // A standing is where the parts of a shard stand in an epoch.
 type standing struct {
-	pace      pace.Offers
-	contested offers.Contested
-	counted   loads
-	due       bool // the next batch is that of the round, and is to have them
-	yielded   bool // a batch of plain writes has gone before them
-	// seq, unless zero, is the batch that has them, and work what they make.
-	seq  uint64
-	work int
+	pace    pace.Strides
+	counted loads
+	due     bool // the next batch is that of the round, and is to have them
+	yielded bool // a batch of plain writes has gone before them
+	// seq, unless zero, is the batch that has them, with that stride, and work what they make.
+	seq, stride uint64
+	work        int
 }
 
 var partsOf = shards.NewLocal[standing]()

@@ -49,7 +49,7 @@ const (
 // Hear takes an attestation from a node's current boot.
 func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, now time.Duration) {
 	// A new leader may have yet to apply the last seal.
-	if o := a.Offers; o == nil || o.Epoch <= s.Epoch || o.Epoch > s.Epoch+2 || len(o.List)+len(o.Failed) > wire.MaxParts {
+	if o := a.Offers; o == nil || o.Epoch <= s.Epoch || o.Epoch > s.Epoch+wire.MaxStride || len(o.List)+len(o.Failed) > wire.MaxParts {
 		return
 	}
 	if shard := s.Shard(a.Shard); shard == nil || !slices.Contains(shard.Members, by.Node) {
@@ -67,7 +67,7 @@ func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, no
 	case i < 0:
 		b.heard[a.Shard] = append(lists, next)
 	case lists[i].Offers.Epoch > a.Offers.Epoch:
-	case lists[i].By != by || !lists[i].agrees(next) || len(lists[i].Offers.List) == 0:
+	case lists[i].By != by || !lists[i].agrees(next) || len(lists[i].Offers.List) == 0 && len(a.Offers.List) > 0:
 		lists[i] = next
 	}
 }

@@ -17,24 +17,21 @@ type txn struct {
 	neededBy       []*txn
 	dropped        bool
 	// yields says that it checks a key which a whole transaction writes. It must not be favoured over that one.
-	yields    bool
-	contested bool // at some shard
+	yields bool
 }
 
 // An offering is a cut of the seal whose offers count.
 type offering struct {
-	cut       *ledger.Cut
-	offers    []wire.Offer
-	all       *wire.Commitment
-	units     []wire.Commitment
-	contested wire.Bitmap
-	txns      []*txn // of each offer
+	cut    *ledger.Cut
+	offers []wire.Offer
+	all    *wire.Commitment
+	units  []wire.Commitment
+	txns   []*txn // of each offer
 }
 
 // Choose gives the cuts of a seal their second outcomes and their hints. The seal must follow s,
 // and have all its cuts and changes. granting reports whether a shard's next generation is on its way.
 func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) {
-	defer clear(b.appealed)
 	b.last, b.told, b.tooManyDropped = record{epoch: seal.Epoch}, nil, false
 	if len(b.shards) == 0 && len(b.favoured) == 0 {
 		return
@@ -67,7 +64,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		// One cut that has ceased to fit would cost the epoch all its transactions (T6).
 		doubtful := granting(s.Shard(cut.Shard)) || b.rebooting[cut.Primary] || b.rebooting[cut.Backup]
 		if !doubtful && !handedBack[cut.Shard] {
-			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, all: &l.Offers.All, units: l.Offers.Units, contested: l.Offers.Contested})
+			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, all: &l.Offers.All, units: l.Offers.Units})
 		}
 	}
 	b.last.txns = choose(offerings)
@@ -104,7 +101,6 @@ func choose(offerings []offering) map[wire.Fingerprint]*txn {
 			}
 			t.shards, f.txns[j], byPart[o.Part] = append(t.shards, f.cut.Shard), t, t
 			t.here += int(o.Here)
-			t.contested = t.contested || f.contested.Has(int(o.Part))
 			for _, part := range o.Needs {
 				byPart[part].neededBy = append(byPart[part].neededBy, t)
 			}

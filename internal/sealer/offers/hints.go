@@ -15,8 +15,6 @@ const (
 	blameEpochs = 32
 	// unblamed is added to the rank of a transaction that has no blamed shard.
 	unblamed = 128
-	// headStart is added to that of one whose keys no plain writes are contesting.
-	headStart = 8
 	// failedEpochs is for how long a failed condition is remembered. Its other parts are given up by then.
 	failedEpochs = 10
 )
@@ -30,8 +28,6 @@ type favour struct {
 type hints struct {
 	favoured   map[wire.Fingerprint]favour // by the seal of favouredIn
 	favouredIn uint64
-	// appealed has those that backups have named since. No primary can hold them back by calling them contested.
-	appealed map[wire.Fingerprint]bool
 	// These have the last epoch in which each entry counts.
 	blamed map[uint32]uint64
 	failed map[wire.Fingerprint]uint64
@@ -67,11 +63,8 @@ func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fing
 			case h.failed[o.Fingerprint] >= seal.Epoch && t.missing != 0: // Only a liar calls a whole one failed.
 				f.cut.Doomed.Add(int(o.Part))
 			case t.missing == 0 && !t.yields:
-				streak := min(before[o.Fingerprint].streak+1, unblamed-1-headStart)
+				streak := min(before[o.Fingerprint].streak+1, unblamed-1)
 				rank := streak
-				if !t.contested || h.appealed[o.Fingerprint] {
-					rank += headStart
-				}
 				if !slices.ContainsFunc(t.shards, isBlamed) {
 					rank += unblamed
 				}

@@ -25,8 +25,8 @@ type record struct {
 	// rounds is how many nodes had parts to offer, and late has those whose rounds were late.
 	rounds int
 	late   []wire.Peer
-	// satOut has those that are too slow to offer for this offbeat, and hadTwo those that had the offbeat before this beat too.
-	satOut, hadTwo []wire.Peer
+	// strides has those of the nodes that are too slow to offer for every epoch.
+	strides map[wire.Peer]uint64
 	receipts
 }
 
@@ -64,17 +64,18 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 		return false
 	}
 	if b.lapses == nil {
-		b.lapses, b.appealed = map[charge][]lapse{}, map[wire.Fingerprint]bool{}
+		b.lapses = map[charge][]lapse{}
 	}
-	if b.appealed[m.Part] = true; !b.last.blames(shard.Primary, m) {
+	if !b.last.blames(shard.Primary, m) {
 		return false
 	}
 	c := charge{shard.Primary, m.Part}
 	if l := b.lapses[c]; len(l) == 0 || l[len(l)-1].epoch != m.Epoch {
-		if slices.Contains(b.last.hadTwo, shard.Primary) && (len(l) == 0 || l[len(l)-1].epoch < m.Epoch-1) {
-			l = append(l, lapse{m.Epoch, from}) // To be slow buys a censor no time.
+		epochs := max(1, b.last.strides[shard.Primary]) // To be slow buys a censor no time.
+		if len(l) > 0 {
+			epochs = min(epochs, m.Epoch-l[len(l)-1].epoch)
 		}
-		b.lapses[c] = append(l, lapse{m.Epoch, from})
+		b.lapses[c] = append(l, slices.Repeat([]lapse{{m.Epoch, from}}, int(epochs))...)
 	} else {
 		for i := range l {
 			if l[i].epoch == m.Epoch && l[i].reporter != from {
@@ -102,7 +103,7 @@ func (r *record) lateForOthers(primary wire.Peer) bool {
 
 // excuses reports whether a shard has missed the seal for a reason that another primary would not cure.
 func (r *record) excuses(primary wire.Peer, shard uint32) bool {
-	return !r.timely[shard] && (r.lateForOthers(primary) || slices.Contains(r.satOut, primary))
+	return !r.timely[shard] && (r.lateForOthers(primary) || r.epoch%max(1, r.strides[primary]) != 0)
 }
 
 // blames reports whether the shard failed to offer the part, or offered it behind one that it outranked.

@@ -136,7 +136,7 @@ func (d *desk) fates(cut *ledger.Cut, words []string) (fates string) {
 			fates, sum, taken = fates+word[:1], sum+int64(i), append(taken, wire.Fingerprint{word[0]})
 		}
 		if rank := int(cut.Favoured.Of(i)); rank > 0 {
-			fates += word[:1] + strings.Repeat([]string{"~", "+"}[rank/128], max(0, rank%128-8)) // None is contested.
+			fates += word[:1] + strings.Repeat([]string{"~", "+"}[rank/128], rank%128)
 		}
 		if cut.Doomed.Has(i) {
 			fates += word[:1] + "-"

@@ -19,15 +19,14 @@ const backlogSeals = 2
 // With more than one in crowdedPart of the nodes full, a quarter of the new transactions of four parts would lack one.
 const crowdedPart = 16
 
-// A round is to take fillPercent of the time until its seal, and to have at most mostGrowth times the work of the last.
-const fillPercent, mostGrowth = 85, 3
+// A round is to take fillPercent of the time until its seal.
+const fillPercent = 85
 
 type turns struct {
 	backlogs   map[wire.Peer]*backlog
 	incomplete map[wire.Fingerprint]bool // as the last round ended
 	// tooManyDropped says that the last seal had no time to subtract its dropped offers.
 	tooManyDropped bool
-	interim        bool // the last seal was one
 }
 
 type backlog struct {
@@ -72,8 +71,8 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 		shard := s.Shard(p.Shard)
 		return shard == nil || shard.Primary != from || b.last.took(p.Fingerprint) // The node may have yet to apply that seal.
 	})
-	if before := b.backlogs[from]; before != nil && before.Slow && m.Slow && b.interim {
-		own.heardAt = before.heardAt // Its round began before the offbeat.
+	if before := b.backlogs[from]; before != nil && before.SitsOut(b.last.epoch) && m.SitsOut(b.last.epoch) {
+		own.heardAt = before.heardAt // Its round began before the last seal.
 	}
 	b.backlogs[from] = own
 }
@@ -83,10 +82,10 @@ func (r *record) took(f wire.Fingerprint) bool {
 	return t != nil && !t.dropped
 }
 
-// AwaitsOffbeat reports whether a shard may have dated its offers for the seal after the next.
+// AwaitsOffbeat reports whether a shard may have dated its offers for a seal after the next.
 func (b *Book) AwaitsOffbeat() bool {
 	for _, own := range b.backlogs {
-		if own.Slow {
+		if own.Stride > 1 {
 			return true
 		}
 	}
@@ -95,11 +94,10 @@ func (b *Book) AwaitsOffbeat() bool {
 
 // Calls follows Choose for a seal that was due at dueAt, and returns the nodes' turns.
 func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
-	afterOffbeat := b.interim
-	b.interim = seal.Interim
+	b.last.strides = map[wire.Peer]uint64{}
 	for node, own := range b.backlogs {
 		own.offered, own.timely = 0, 0
-		satOut := own.Slow && seal.Interim
+		satOut := own.SitsOut(seal.Epoch)
 		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
 			if p.InRound && !satOut {
 				own.offered += int(p.Work)
@@ -109,10 +107,8 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 			}
 			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
-		if satOut {
-			b.last.satOut = append(b.last.satOut, node)
-		} else if own.Slow && afterOffbeat {
-			b.last.hadTwo = append(b.last.hadTwo, node)
+		if own.Stride > 1 {
+			b.last.strides[node] = uint64(own.Stride)
 		}
 		if own.offered > 0 && own.seals == 0 {
 			if b.last.rounds++; own.WasLate && wire.LateRound(own.offered, own.timely) {
@@ -189,7 +185,7 @@ func (b *backlog) measure(readyAt, dueAt time.Duration) (timeFor, room int) {
 		return timeFor, max(timeFor, int(b.LateRoom))
 	}
 	if lead := dueAt - b.heardAt; lead > 0 {
-		timeFor = int(float64(b.timely) * min(float64(lead*fillPercent/100)/float64(max(1, readyAt-b.heardAt)), mostGrowth))
+		timeFor = int(float64(b.timely) * min(float64(lead*fillPercent/100)/float64(max(1, readyAt-b.heardAt)), wire.MostGrowth))
 	}
 	return timeFor, max(timeFor, int(b.Room))
 }

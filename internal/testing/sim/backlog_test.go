@@ -9,7 +9,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/net/signing/signingtest"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A sharedStorm has its transactions come by the clock, beside another publisher's plain writes to every shard.
@@ -50,13 +49,17 @@ func (s *sharedStorm) run(intervals, each int) (late int) {
 	return len(slices.DeleteFunc(sent, func(x *txn) bool { return x.epoch == x.ID.Epoch+1 }))
 }
 
-// burst sends so many transactions at once, and returns an error if that makes a plain write late.
+// burst sends so many transactions at once, and returns an error if that makes a plain write miss a seal.
+// One waits for at most one gap between seals until its round, and is sealed at the end of that gap.
 func (s *sharedStorm) burst(txns int) error {
 	s.justAfterASeal()
 	s.run(1, txns)
 	s.run(3, 0)
+	s.Run(2 * s.interval)
 	for _, w := range s.plain {
-		if took := w.answeredAt - w.bornAt; took > s.interval*3/2 {
+		if w.answer.Outcome != wire.Sealed {
+			return fmt.Errorf("a plain write got %+v", w.last)
+		} else if took := w.answeredAt - w.bornAt; took > 2*s.genesis.SealGap() {
 			return fmt.Errorf("a plain write took %v", took)
 		}
 	}
@@ -66,6 +69,19 @@ func (s *sharedStorm) burst(txns int) error {
 func TestABurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
 	if err := newSharedStormOf(t, usualEpochs(apart)).burst(300); err != nil {
 		t.Error(err)
+	}
+}
+
+// The burst's parts would fill the links for over an epoch.
+func TestAHugeBurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
+	for _, l := range []layout{apart, usualEpochs(apart)} {
+		for _, txns := range []int{600, 1500, 3000} {
+			t.Run(fmt.Sprintf("%d in %v", txns, l.interval), func(t *testing.T) {
+				if err := newSharedStormOf(t, l).burst(txns); err != nil {
+					t.Error(err)
+				}
+			})
+		}
 	}
 }
 
@@ -99,9 +115,31 @@ func TestT10SlowDisksStarveNoTransactions(t *testing.T) {
 	}
 }
 
-// A notice and two appends then outlast the epoch, for which an offer is good.
+// A notice and two appends then outlast a beat.
 func TestDisksThatTakeMostOfAnEpochStarveNoTransactions(t *testing.T) {
-	known.Bug(t, "slow-disks-starve-transactions", starvedBySlowDisks(t, apart, 0, 60))
+	if err := starvedBySlowDisks(t, apart, 0, 60); err != nil {
+		t.Error(err)
+	}
+}
+
+// Such disks make the seals slow too, since the keepers have them. With slower ones, most plain writes are refused.
+func TestT10TransactionsLandWhileFsyncsTakeASecond(t *testing.T) {
+	const load, judgedIntervals = 20, 16
+	for _, fsync := range []time.Duration{700, 900, 1200, 1500} {
+		t.Run(fmt.Sprint(fsync*time.Millisecond), func(t *testing.T) {
+			s := newSharedStormOf(t, usualEpochs(apart))
+			for _, p := range s.nodes {
+				p.Disk.SyncTime = fsync * time.Millisecond
+			}
+			s.justAfterASeal()
+			s.run(judgedIntervals, load)
+			before := len(s.taken)
+			s.run(judgedIntervals, load)
+			if got, want := len(s.taken)-before, judgedIntervals*load/2; got < want {
+				t.Errorf("%d intervals took %d transactions, want at least %d", judgedIntervals, got, want)
+			}
+		})
+	}
 }
 
 // starvedBySlowDisks returns an error if few transactions land while fsyncs take these percentages of an epoch.
@@ -136,7 +174,7 @@ func TestT10SlowOffersLeaveOthersTheOffbeats(t *testing.T) {
 	slow := false
 	s.onSend = func(_, _ wire.Peer, m wire.Message) {
 		if r, ok := m.(*wire.Report); ok && r.Backlog != nil {
-			slow = slow || r.Backlog.Slow
+			slow = slow || r.Backlog.Stride > 1
 		}
 	}
 	epoch, taken := s.epoch(), len(s.taken)
@@ -250,20 +288,25 @@ func TestT10OffbeatsStarveNoSlowShard(t *testing.T) {
 	}
 }
 
+func feignsStride(stride uint8) func(*cluster, *txn) {
+	return func(c *cluster, _ *txn) {
+		c.censor(1)
+		c.onSend = func(from, to wire.Peer, m wire.Message) {
+			if r, ok := m.(*wire.Report); ok && from == 1 {
+				r.Backlog = &wire.Backlog{Home: to, Stride: stride}
+			}
+		}
+	}
+}
+
 func TestT10OffbeatsHideNoCensor(t *testing.T) {
 	for name, lie := range map[string]func(*cluster, *txn){
 		"it ignores the part":              func(c *cluster, _ *txn) { c.censor(1) },
 		"it puts a decoy first on the key": func(c *cluster, x *txn) { c.putBehind(x, lowKey) },
-		"it says that it is slow": func(c *cluster, _ *txn) {
-			c.censor(1)
-			c.onSend = func(from, to wire.Peer, m wire.Message) {
-				if r, ok := m.(*wire.Report); ok && from == 1 {
-					r.Backlog = &wire.Backlog{Home: to, Slow: true}
-				}
-			}
-		},
+		"it says that it is slow":          feignsStride(2),
+		"it says that it is very slow":     feignsStride(wire.MaxStride),
 	} {
-		for half := range uint64(2) {
+		for half := range uint64(wire.MaxStride) {
 			t.Run(fmt.Sprint(name, "/", half), func(t *testing.T) {
 				c := scenario(t, usualEpochs(apart))
 				x := c.crossTxn()

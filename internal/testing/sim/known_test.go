@@ -6,10 +6,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
-
-// These scenarios show bugs that are still open.
 
 // The client reaches only node 1, which runs the honest code in both runs. So it must say unknown in both (journal/withdrawals.md).
 func TestATrueRefusalAndAFalseOneLookAlike(t *testing.T) {
@@ -32,19 +29,4 @@ func TestATrueRefusalAndAFalseOneLookAlike(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
-	t.Parallel()
-	var shown error
-	for seed := *firstSeed + 1; seed <= *firstSeed+200 && shown == nil; seed++ {
-		shown = delayOfUntouchedTransactions(t, seed)
-	}
-	known.Bug(t, "plain-writes-slow-all-transactions", shown)
-}
-
-// The burst's parts fill the links for over an epoch.
-func TestAHugeBurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
-	s := newSharedStorm(t)
-	known.Bug(t, "burst-of-transactions-delays-plain-writes", s.burst(1500))
 }

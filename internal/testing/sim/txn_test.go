@@ -295,13 +295,28 @@ func TestT7ANodeThatMissedTheLastSealServesItsTransactionWithoutSealers(t *testi
 // Each shard has few pages. A third of the transactions share a key with plain writes, and the others have only new keys.
 func TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys(t *testing.T) {
 	t.Parallel()
-	if err := delayOfUntouchedTransactions(t, *firstSeed); err != nil {
-		t.Error(err)
+	waits := waitsOfUntouchedTransactions(t, *firstSeed, apart)
+	if p90 := waits[len(waits)*9/10]; p90 > 2 {
+		t.Errorf("a tenth of the transactions of new keys took %d epochs or more", p90)
 	}
 }
 
-func delayOfUntouchedTransactions(t *testing.T, seed uint64) error {
+// These shards have a slot for each of an epoch's transactions, as real ones do.
+func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
 	l := apart
+	l.lower = []int{8, 8}
+	for seed := *firstSeed + 1; seed <= *firstSeed+200; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if slowest := slices.Max(waitsOfUntouchedTransactions(t, seed, l)); slowest > 2 {
+				t.Errorf("a transaction of new keys took %d epochs", slowest)
+			}
+		})
+	}
+}
+
+// waitsOfUntouchedTransactions returns the epochs that each took, ascending. Without the plain writes, none takes more than two.
+func waitsOfUntouchedTransactions(t *testing.T, seed uint64, l layout) []uint64 {
 	l.memoryBytes, l.pageRecords = 64<<20, 128
 	c := seededScenario(t, seed, l)
 	fresh := func(near int) wire.Op { return wire.Op{Key: fmt.Append(keyName(near), c.Rand.Uint64())} }
@@ -337,9 +352,5 @@ func delayOfUntouchedTransactions(t *testing.T, seed uint64) error {
 		}
 	}
 	slices.Sort(waits)
-	// Without the plain writes, none takes more than two epochs.
-	if p90 := waits[len(waits)*9/10]; p90 > 2 {
-		return fmt.Errorf("a tenth of the transactions of new keys took %d epochs or more", p90)
-	}
-	return nil
+	return waits
 }

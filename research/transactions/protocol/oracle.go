@@ -182,6 +182,7 @@ func (w *world) drain() {
 		}
 		s.mustSplit = false
 	}
+	w.calm = true
 	w.seal()
 	for range 3 {
 		for _, s := range w.shards {

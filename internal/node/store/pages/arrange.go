@@ -176,22 +176,28 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 	if err := b.restore(d); err != nil {
 		return err
 	}
+	b.divide(d, pieces, free, func(i int, rest entries) (entries, []byte) {
+		var last []byte
+		for range cutting.Records(i) {
+			last, rest = rest.Key(), rest.Rest()
+		}
+		return rest, page.Fence(last, rest.Key())
+	})
+	return nil
+}
+
+// divide adds d, which is present, to b.pages as so many pieces. Given the entries from piece i on, end returns those after it, and its upper fence.
+func (b *application) divide(d *draft, pieces int, free *freeSlots, end func(i int, from entries) (rest entries, hi []byte)) {
 	if len(b.fresh) == 0 {
 		b.hasher.Reset()
 	}
-	rest, lo, slot := d.entries, v.Dir().Fence(d.from), d.slot
+	rest, lo, slot := d.entries, b.from.Dir().Fence(d.from), d.slot
 	for i := range pieces {
-		p, hi := d.cachedPage, v.Dir().Fence(d.to)
-		if i < pieces-1 {
-			n := cutting.Records(i)
-			var last []byte
-			for p.entries = rest; n > 0; n-- {
-				last, rest = rest.Key(), rest.Rest()
-			}
-			p.entries, hi = p.entries[:len(p.entries)-len(rest)], slices.Clone(page.Fence(last, rest.Key()))
+		p, hi := d.cachedPage, b.from.Dir().Fence(d.to)
+		if p.entries = rest; i < pieces-1 {
+			rest, hi = end(i, rest)
+			p.entries, hi = p.entries[:len(p.entries)-len(rest)], slices.Clone(hi)
 			p.next, p.cutIn = free.take(), b.seq
-		} else {
-			p.entries = rest
 		}
 		if pieces > 1 {
 			records, _ := p.entries.Totals()
@@ -205,7 +211,6 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 	if len(b.fresh) >= gather.GroupPages {
 		b.file()
 	}
-	return nil
 }
 
 // file gives the fresh cached pages their digests, and with them the last pages that lack

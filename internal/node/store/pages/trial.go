@@ -120,7 +120,8 @@ func (t *Trial) Changes(op *wire.Op) bool {
 
 // Arrange splits and merges the pages that parts would write, for their trial alone. Otherwise pages that only
 // transactions write would grow for ever. It is given none for a batch of format 4, which has done that itself.
-func (t *Trial) Arrange(parts []wire.Txn) error {
+// The first so many parts then get pages of their own.
+func (t *Trial) Arrange(parts []wire.Txn, favoured int) error {
 	if t.arranged != nil {
 		return nil
 	}
@@ -133,10 +134,11 @@ func (t *Trial) Arrange(parts []wire.Txn) error {
 	if err != nil {
 		return err
 	}
-	if t.arranged = v; next.Dir() != v.Dir() {
-		t.arranged = state.New(v.Top(), next.Dir(), next.Values(), next.Totals())
+	if next.Dir() != v.Dir() {
+		v = state.New(v.Top(), next.Dir(), next.Values(), next.Totals())
 	}
-	return nil
+	t.arranged, err = t.memory.separate(v, parts[:favoured])
+	return err
 }
 
 // Take returns the version after the parts that are taken, which come with all that they need. It follows Arrange.
