@@ -24,7 +24,7 @@ func TestQuickAnswersWidenAStreamWhateverTheSizeOfItsValues(t *testing.T) {
 				}
 				var runs []httpwire.Run
 				for i, message := range l.board(remote.Now()) {
-					new(writer).launch(s, message, nil)
+					(&writer{client: new(Client)}).launch(s, message, nil)
 					runs = append(runs, httpwire.Run{Message: s.firstFlight + uint64(i), Count: uint32(len(message)), Result: wire.Result{Outcome: wire.Sealed, Epoch: 1}})
 				}
 				if _, err := l.takeAnswered(runs, s.flights[0].sentAt+took); err != nil {
@@ -103,7 +103,7 @@ func TestABacklogWaitsBehindASlowMessageUntilTheNodeFails(t *testing.T) {
 	for range 3 {
 		l.add(new(pending), 0)
 	}
-	new(writer).launch(s, l.board(0)[0], nil)
+	(&writer{client: new(Client)}).launch(s, l.board(0)[0], nil)
 	if expired := l.expire(flightTimeout, options); len(expired) > 0 {
 		t.Fatalf("%d writes ended as %+v while the first was on its way", len(expired), expired[0].last)
 	}

@@ -39,5 +39,14 @@ The simulation sends 200 transactions in each beat over narrow links, and counts
 ## The price, and the limit
 
 A shard closes no batch between its offers and their epoch, so on such disks its plain writes wait for up to four epochs while it has transactions.
-At 20 transactions in a beat of 2 s, they land with fsyncs of up to 1.5 s. At 2 s none does. By then over four fifths of the plain writes are refused too, as the shards keep changing primaries, so a stride of eight was not built.
+These are 32 beats of 2 s, with 640 transactions and 960 plain writes, before and after:
+
+| Fsync | Transactions sealed | Plain writes sealed | Their median, s | Their slowest, s |
+|---|--:|--:|--:|--:|
+| 0.5 s | 640, 640 | 956, 953 | 2.9, 2.9 | 3.9, 4.9 |
+| 0.7 s | 60, 620 | 763, 801 | 3.3, 4.3 | 4.9, 6.9 |
+| 1.2 s | 0, 460 | 354, 522 | 4.6, 6.0 | 8.8, 9.9 |
+| 2 s | 0, 0 | 202, 202 | 5.9, 5.9 | 10.2, 10.2 |
+
+Transactions land with fsyncs of up to 1.5 s. At 2 s the nodes refuse four fifths of the plain writes too, and the stride changes nothing, so one of eight was not built.
 With beats of 1 s, transactions land up to 0.9 s, and at times at 1.2. None of this was run on real disks.
