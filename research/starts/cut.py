@@ -5,7 +5,7 @@
 
 It uses the cluster that `faults.py make` left in $WORK/c, and prints one row for each STEP seconds after the return.
 """
-import collections, json, os, re, signal, subprocess as sp, sys, time, urllib.request
+import collections, itertools, json, os, re, signal, subprocess as sp, sys, time, urllib.request
 
 E = os.environ.get
 WORK, TAG = E('WORK'), E('TAG', 'run')
@@ -41,7 +41,9 @@ def sample():
     total = collections.Counter()
     for p in nodes:
         if live[p['name']].poll() is None:
-            total.update(metrics(p))
+            total.update(own := metrics(p))
+            total[p['name']] = own.get('served_replicas', 0)
+            total[p['name'] + ' leads'] = own.get('primaries', 0)
             total['cpu'] += sum(map(int, open(f"/proc/{live[p['name']].pid}/stat").read().rsplit(')', 1)[1].split()[11:13])) / 100
     return total
 
@@ -63,9 +65,10 @@ def run():
     while not ((m := sample())['served_replicas'] >= m['replicas'] > 0 and m['primaries'] * 3 >= m['replicas']):
         assert all(p.poll() is None for p in live.values()), 'a server has ended'
         time.sleep(0.5)
-    for core in set(NODE_CORES):  # The rest of a virtual machine: what its host and its network take.
-        spin = f"import time\nwhile 1:\n t = time.monotonic() + {float(E('TAKEN', 0)) / 100} * 0.004\n while time.monotonic() < t: pass\n time.sleep(0.004 - {float(E('TAKEN', 0)) / 100} * 0.004)"
-        others.extend([sp.Popen(['taskset', '-c', core, 'chrt', '-f', '1', 'python3', '-c', spin])] if E('TAKEN') else [])
+    # The rest of a virtual machine: what its host and its network take. With several shares, each is for the next core.
+    for core, taken in zip(sorted(set(NODE_CORES)), itertools.cycle(E('TAKEN').split(',')) if E('TAKEN') else []):
+        spin = f"import time\nwhile 1:\n t = time.monotonic() + {float(taken) / 100} * 0.004\n while time.monotonic() < t: pass\n time.sleep(0.004 - {float(taken) / 100} * 0.004)"
+        others.append(sp.Popen(['taskset', '-c', core, 'chrt', '-f', '1', 'python3', '-c', spin]))
     number = int(open(C + '/round').read()) + 1 if os.path.exists(C + '/round') else 2
     open(C + '/round', 'w').write(str(number))
     begin = int(time.time()) + 3
@@ -99,7 +102,7 @@ def show(begin, back, samples):
     lines = {name: [json.loads(l) for l in open(f'{OUT}/{name}.jsonl') if 'started_at' not in l] for name in loads}
     grants = [(time.mktime(time.strptime(m[1], '%Y-%m-%dT%H:%M:%S')), int(m[2])) for p in procs if p not in nodes
               for m in re.finditer(r'time=(\S+?)\.\d+Z .*fail over.* shards=(\d+)', open(f"{OUT}/{p['name']}.log").read())]
-    print('until cpu% served grants', *[f'| {name}: late% acks reads old, refused writes reads, slowest' for name in loads], '| wrong')
+    print('until cpu% served grants', *[f'| {name}: late% acks reads old, refused writes reads, slowest' for name in loads], '| wrong | led/served by each node')
     for i, t in [(1, -OFF)] + [(3 + i, t) for i, t in enumerate(range(STEP, AFTER + 1, STEP))] + ([(2, 0)] if case == 'away' else []):
         first = t - (OFF if t == 0 and OFF else STEP)
         row, wrong = ['%4d %4.0f %4d %4d' % (t, (samples[i]['cpu'] - samples[i - 1]['cpu']) * 100 / (OFF if t == 0 and OFF else STEP), samples[i]['served_replicas'], sum(n for at, n in grants if first <= at - back < t))], 0
@@ -108,7 +111,7 @@ def show(begin, back, samples):
             late = [100 * sum(l['timed'][k]['late'] for l in some) / max(1, sum(l['timed'][k]['count'] for l in some)) for k in ('acks', 'reads', 'old_reads')]
             reads, wrong = sum(l['refused_reads'] for l in some), wrong + sum(l['wrong_answers'] for l in some)
             row.append('| %5.1f %5.1f %5.1f %6d %5d %5.1f' % (*late, sum(l['refused'] for l in some) - reads, reads, max([l['ack_max_ms'] for l in some] + [0]) / 1000))
-        print(*row, '|', wrong)
+        print(*row, '|', wrong, '|', *['%d/%d' % (samples[i][p['name'] + ' leads'], samples[i][p['name']]) for p in nodes])
 
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
