@@ -142,5 +142,6 @@ func (h loadHost) Paced() bool                      { return h.n.heat.Held() }
 func (h loadHost) KeepsTerms(s *shards.Shard) bool  { return h.n.terms.Keeps(s) }
 func (h loadHost) LacksTerms(s *shards.Shard) bool  { return h.n.terms.Lacks(s) }
 func (h loadHost) StartedAt() (time.Duration, bool) { return h.n.recovery.StartedAt() }
+func (h loadHost) Behind() bool                     { return h.n.queue.Behind() }
 func (h loadHost) SlowDisk() bool                   { return h.n.log.Slow() }
 func (h loadHost) BusyPercent() uint8               { return h.n.meter.Pace().BusyPercent }

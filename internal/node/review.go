@@ -29,7 +29,7 @@ func (n *Node) tickPeers() {
 	n.sendToPeers()
 	n.peers.DraftPulses(wire.Pulse{
 		MaxShardBytes: n.config.MaxShardBytes,
-		BusyPercent:   n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
+		BusyPercent:   n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Behind: n.queue.Behind(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
 	}, n.room.Declines)
 	n.aids.AskInPulses()
 	n.room.TellPeers()

@@ -59,6 +59,8 @@ type Pulse struct {
 	WantsMultiproofs, WantsStateDiffs []uint32
 	// Stutters says that it runs too seldom to lead.
 	Stutters bool
+	// Behind says that batches have lately waited long for its cores, so that it leaves the attesting to others.
+	Behind bool
 	// Wakes says that it needs the receiver's pulses, which must therefore not sleep.
 	Wakes bool
 	// Asks says that it needs one at once.
@@ -98,6 +100,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Each(c, &p.WantsMultiproofs, codec.Uint[uint32])
 	codec.Each(c, &p.WantsStateDiffs, codec.Uint[uint32])
 	c.Bool(&p.Stutters)
+	c.Bool(&p.Behind)
 	c.Bool(&p.Wakes)
 	c.Bool(&p.Asks)
 }

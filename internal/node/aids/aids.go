@@ -19,8 +19,9 @@ import (
 type Host interface {
 	// KeepsTerms reports whether s is computed with its opening terms, for which aids are of no use.
 	KeepsTerms(s *shards.Shard) bool
-	// SlowDisk and BusyPercent return what the node says of itself in its pulses.
+	// SlowDisk, Behind and BusyPercent return what the node says of itself in its pulses.
 	SlowDisk() bool
+	Behind() bool
 	BusyPercent() uint8
 	// SealedAt returns the time of the last seal, or when one was due.
 	SealedAt() time.Duration

@@ -44,7 +44,7 @@ func TestAnInboxIsBounded(t *testing.T) {
 		in.Add(1, wire.Aid{Batch: wire.Position{Seq: uint64(i)}, Data: []byte{1}}, time.Duration(i))
 	}
 	in.Drop(wire.Position{Seq: 20})
-	if got := in.Expire(10); got != maxKept-11 {
+	if got := in.Expire(10, func(wire.Position) bool { return false }); got != maxKept-11 {
 		t.Errorf("it holds %d bytes, want %d", got, maxKept-11)
 	}
 }
@@ -56,8 +56,8 @@ func TestRestsDoubleUntilThereIsCalm(t *testing.T) {
 	for _, calm := range []time.Duration{0, 0, 5, calmEpochs - 1, calmEpochs} {
 		now += calm
 		start := now
-		for r.Begin(now, 1); r.Lasts(now); now++ {
-			r.Begin(now, 1)
+		for r.Begin(now, 1, mostEpochs); r.Lasts(now); now++ {
+			r.Begin(now, 1, mostEpochs)
 		}
 		got = append(got, now-start)
 	}

@@ -72,9 +72,9 @@ func (in *Inbox) Drop(batch wire.Position) (bytes int64) {
 	return bytes
 }
 
-// Expire lets go of the aids that came before a time, and returns the size of the others.
-func (in *Inbox) Expire(before time.Duration) (bytes int64) {
-	in.kept = slices.DeleteFunc(in.kept, func(k kept) bool { return k.at < before })
+// Expire lets go of the aids that came before a time, unless their batches wait, and returns the size of the others.
+func (in *Inbox) Expire(before time.Duration, waits func(batch wire.Position) bool) (bytes int64) {
+	in.kept = slices.DeleteFunc(in.kept, func(k kept) bool { return k.at < before && !waits(k.Batch) })
 	for i := range in.kept {
 		bytes += int64(len(in.kept[i].Data))
 	}

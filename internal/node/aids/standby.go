@@ -36,6 +36,9 @@ func (x *Exchange) StandsBy(s *shards.Shard) bool {
 	if slow := x.host.SlowDisk(); slow != pulse.SlowDisk {
 		return slow
 	}
+	if behind := x.host.Behind(); s.Member() && behind != pulse.Behind {
+		return behind
+	}
 	if unchecked := s.Unchecked(); s.Member() && unchecked != peers.Lists(pulse.Unchecked, s.Shard()) {
 		return unchecked // It has its checks to do.
 	}

@@ -84,14 +84,18 @@ func (x *Exchange) Receive(from wire.Peer, m *wire.Aids) {
 		return
 	}
 	if p.Pulse.Count >= m.Pulses+overtakingPulses {
-		linkTo(p).multiproofRest.Begin(now, x.session.Interval())
+		x.multiproofLate(&linkTo(p).multiproofRest)
 	}
 	for _, aid := range m.List {
 		s := x.shards.Get(aid.Shard)
 		if s == nil || !s.Member() || !slices.Contains(s.State().Members, from) {
 			continue
 		}
-		if x.keptBytes+int64(len(aid.Data)) > x.allowance.HeldLimit()/2 {
+		room := x.allowance.HeldLimit() / 2
+		if !aid.IsStateDiff { // Those spare more work, in a twentieth of the bytes.
+			room -= room / 4
+		}
+		if x.keptBytes+int64(len(aid.Data)) > room {
 			aid.Data = nil // Its batch then waits no longer.
 		}
 		x.keptBytes += int64(len(aid.Data))
@@ -105,9 +109,12 @@ func (x *Exchange) Receive(from wire.Peer, m *wire.Aids) {
 // Review lets go of the aids whose batches have not come, and looks again at the shards that wait.
 func (x *Exchange) Review() {
 	x.keptBytes = 0
-	before := x.env.Now() - max(2*x.session.Interval(), pace.HopelessLag) // A backup that lags needs them most.
+	before := x.env.Now() - max(2*x.session.Interval(), pace.HopelessLag)
 	for _, s := range x.shards.All() {
-		x.keptBytes += aidedOf(s).Expire(before)
+		// A backup that lags needs them most. Without them it has five times the work, and may never catch up.
+		x.keptBytes += aidedOf(s).Expire(before, func(at wire.Position) bool {
+			return slices.ContainsFunc(s.After(0), func(b *replica.Batch) bool { return b.Position == at && b.Version == nil })
+		})
 		if aidedOf(s).awaited != nil || firstFromDiff(s) != nil && !x.reliesOnOther(s) {
 			x.shards.Touch(s)
 		}
@@ -150,7 +157,7 @@ func (x *Exchange) reviewFromDiff(s *shards.Shard) {
 		return
 	}
 	if first.StateDiffAt+epoch/attestPart < x.host.SealedAt() {
-		aidedOf(s).stateDiffRest.Begin(x.env.Now(), epoch)
+		x.stateDiffLate(&aidedOf(s).stateDiffRest)
 	}
 	if s.Idle() && !x.reliesOnOther(s) {
 		x.counts.Failed += uint64(s.Recompute())
@@ -162,24 +169,24 @@ func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
 	if !batch.Promise.Has(wire.MultiproofFollows|wire.StateDiffsFollow) || s.Void(batch) {
 		return false
 	}
-	state, now, epoch := s.State(), x.env.Now(), x.session.Interval()
+	state, now := s.State(), x.env.Now()
 	_, came := aidedOf(s).Multiproof(batch.Position, state.Primary)
-	deadline, rest, hopeful := x.primarysDeadline(s, batch), &aidedOf(s).multiproofRest, true
+	deadline, late, rest, hopeful := x.primarysDeadline(s, batch), x.multiproofLate, &aidedOf(s).multiproofRest, true
 	if batch.Promise.Has(wire.StateDiffsFollow) {
 		_, came = aidedOf(s).StateDiff(batch.Position, state.Primary, x.otherBackup(s))
-		deadline, rest, hopeful = x.stateDiffDeadline(s, batch), &aidedOf(s).stateDiffRest, x.reliesOnOther(s)
+		deadline, late, rest, hopeful = x.stateDiffDeadline(s, batch), x.stateDiffLate, &aidedOf(s).stateDiffRest, x.reliesOnOther(s)
 	}
 	if came {
 		return false
 	}
 	if now >= deadline {
-		rest.Begin(now, epoch)
-	} else if hopeful && batch.Seq > state.Cut.Seq && x.peers.Able(state.Primary, s.Shard()) {
+		late(rest)
+	} else if hopeful && (batch.Seq > state.Cut.Seq || x.overloaded()) && x.peers.Able(state.Primary, s.Shard()) {
 		return true
 	}
 	// A multiproof leaves before its batch is attested, so one that the seal has overtaken waits on a full link.
 	if p := x.peers.Get(state.Primary); p != nil && batch.Seq <= state.Cut.Seq && batch.Promise.Has(wire.MultiproofFollows) {
-		linkTo(p).multiproofRest.Begin(now, epoch)
+		x.multiproofLate(&linkTo(p).multiproofRest)
 	}
 	batch.Promise &^= wire.MultiproofFollows | wire.StateDiffsFollow
 	x.counts.Failed++
@@ -233,7 +240,28 @@ func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
 
 func (x *Exchange) aidFailed(rest *Rest) {
 	x.counts.Failed++
-	rest.Begin(x.env.Now(), x.session.Interval())
+	rest.Begin(x.env.Now(), x.session.Interval(), mostEpochs)
+}
+
+// overloaded reports whether this node has no time to do without aids. It also reads its messages late, so that they only seem to be.
+func (x *Exchange) overloaded() bool {
+	return x.host.Behind() || x.host.BusyPercent() >= overloadedPercent
+}
+
+// multiproofLate begins a rest, unless this node would be later still without multiproofs.
+func (x *Exchange) multiproofLate(rest *Rest) {
+	if !x.overloaded() {
+		rest.Begin(x.env.Now(), x.session.Interval(), lateEpochs)
+	}
+}
+
+// stateDiffLate begins a rest in any case, since a seal may need this backup's attestation.
+func (x *Exchange) stateDiffLate(rest *Rest) {
+	most := lateEpochs
+	if x.overloaded() {
+		most = firstEpochs
+	}
+	rest.Begin(x.env.Now(), x.session.Interval(), most)
 }
 
 // Finish follows the computing of a shard's batches.

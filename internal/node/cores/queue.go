@@ -18,6 +18,8 @@ const (
 	maxYield = 1200 * time.Millisecond
 	// A node is late when a batch has waited for a core for one part in latePart of an epoch, and for lateEpochs afterwards.
 	latePart, lateEpochs = 2, 2
+	// It is behind then too, or when spare work has waited for a whole epoch, and for behindEpochs afterwards.
+	behindEpochs = 4
 )
 
 // Work is what a Queue has done, as one T for each shard. See pipeline.Computer.
@@ -45,10 +47,12 @@ const (
 
 // A Queue keeps one job under way for each core, so that under load the shards behind them gather into larger ones.
 type Queue[T any] struct {
-	env                 *Meter
-	shards              *shards.Table
-	work                Work[T]
-	interval, lateUntil time.Duration
+	env      *Meter
+	shards   *shards.Table
+	work     Work[T]
+	interval time.Duration
+
+	lateUntil, behindUntil time.Duration
 
 	waiting [ForCommit + 1][]waitingShard // by need
 	running int                           // jobs
@@ -101,10 +105,17 @@ func (q *Queue[T]) DelayOf(need Need) time.Duration {
 
 // Review is called a few times an epoch.
 func (q *Queue[T]) Review() {
-	if q.DelayOf(ForSeal) > q.interval/latePart {
+	late := q.DelayOf(ForSeal) > q.interval/latePart
+	if late {
 		q.lateUntil = q.env.Now() + lateEpochs*q.interval
 	}
+	if late || q.DelayOf(Spare) > q.interval {
+		q.behindUntil = q.env.Now() + behindEpochs*q.interval
+	}
 }
+
+// Behind reports whether the node has lately had more batches than it could compute.
+func (q *Queue[T]) Behind() bool { return q.env.Now() < q.behindUntil }
 
 // Late reports whether batches have lately waited too long for a core.
 func (q *Queue[T]) Late() bool { return q.env.Now() < q.lateUntil }

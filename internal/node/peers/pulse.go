@@ -123,7 +123,7 @@ func (p *Peer) spacePulse(busy, watched bool) {
 	switch {
 	case !p.needed && !p.Pulse.Wakes && p.Pulse.Boot != 0 && len(pulse.SplitRoom) == 0:
 		every = liveness.SleepPulses
-	case pulse.Asks || busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason ||
+	case pulse.Asks || busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Behind || pulse.Lack != wire.NoReason ||
 		len(pulse.Unready)+len(pulse.Unchecked)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
 		p.Pulse.Boot == 0 || p.Pulse.Deaf:
 		every = 1
