@@ -816,7 +816,7 @@ guard "the check of an offer's terms" internal/sealer/offers TestOffersThatMustN
 	internal/crypto/commitment/lists.go 'bad = append(bad, suspects[first])' ''
 
 guard "the proof of a decision" client TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed \
-	client/proving.go 'p.last = p.provenBy(proof); p.decided()' 'p.last.proven = true; p.decided()'
+	client/proving.go 'p.last = p.provenBy(a.proof); !p.decided()' 'p.last.proven = true; !p.decided()'
 
 guard "the proof of a refusal" client TestAWriteThatAPrimaryCalledRefusedAndKeptIsNotReportedRefused \
 	client/term.go 't.live = true' ''

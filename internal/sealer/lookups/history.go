@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -36,6 +37,8 @@ type history struct {
 
 	// loading lets one epoch be read at a time.
 	loading sync.Mutex
+	// paidAt is when the loads that readers have caused will have had no more than their share. loading guards it.
+	paidAt time.Duration
 }
 
 func (h *history) get(number uint64) *pastEpoch {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -126,5 +127,30 @@ func TestAPartOfTheMapNamesTheOwnerOfAKeyEvenBeforeItsEpochIsShown(t *testing.T)
 	wantPart("b", right.Shard, 2, 3, 4)
 	if _, err := s.Answer(p, wire.Node(1), &wire.MapRequest{Keys: make([][]byte, 1000)}); !failsWith(err, wire.Invalid) {
 		t.Errorf("a request for a thousand keys gives %v", err)
+	}
+}
+
+// After a power cut, readers' questions had each sealer of a large registry read the whole window back to back.
+func TestReadersCauseOnlyTheirShareOfLoads(t *testing.T) {
+	s, p, env := serving(t)
+	ask := func(r wire.EpochRequest) error {
+		_, err := s.Answer(p, wire.Node(1), &r)
+		return err
+	}
+	cold := wire.EpochRequest{Epoch: epochs - cached, Key: []byte("n")}
+	for loads := 0; !failsWith(ask(cold), wire.Unavailable); loads++ {
+		if loads > 100_000 {
+			t.Fatal("readers caused loads without end, though no time passed")
+		}
+	}
+	if err := ask(wire.EpochRequest{Epoch: epochs, Key: cold.Key}); err != nil {
+		t.Errorf("a reader of a cached epoch gets %v", err)
+	}
+	if err := ask(wire.EpochRequest{Epoch: cold.Epoch, Shards: []uint32{0}}); !errors.Is(err, chronicle.ErrMissing) {
+		t.Errorf("a replica gets %v, want the chronicle to be read", err)
+	}
+	env.Time += time.Second
+	if err := ask(cold); !errors.Is(err, chronicle.ErrMissing) {
+		t.Errorf("a second later a reader gets %v, want the chronicle to be read", err)
 	}
 }

@@ -2,6 +2,7 @@ package lookups
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -15,6 +16,12 @@ import (
 
 // maxSketches is over twice the epochs of the default window, with its interim seals.
 const maxSketches = 1024
+
+// A load takes about 20 us a shard, and leaves garbage whose collection yields to nothing. So readers may cause one for
+// each shardRest times the shards, which is a tenth of a core, beyond a first readerStock. See journal/full-recovery.md.
+const shardRest, readerStock = 200 * time.Microsecond, 10 * time.Second
+
+var errNoLoad = &wire.Failure{Code: wire.Unavailable, Detail: "this sealer is reading other past epochs from its disk; ask again shortly"}
 
 // A sketch is what stays of an epoch that was loaded: about 15 bytes for each shard number.
 type sketch struct {
@@ -55,7 +62,7 @@ func (s *Service) answerSome(p *Present, r *wire.EpochRequest) (wire.Message, er
 		h.loading.Lock()
 		// While this one waited, the epoch may have been loaded and left the cache again.
 		if k = h.sketchOf(r.Epoch); k == nil {
-			e, err = s.load(p, r.Epoch)
+			e, err = s.loadFor(p, r)
 		}
 		h.loading.Unlock()
 	}
@@ -76,6 +83,18 @@ func (s *Service) answerSome(p *Present, r *wire.EpochRequest) (wire.Message, er
 	}
 	nameLaterHolders(p.State, reply.Shards)
 	return reply, nil
+}
+
+// loadFor is load, unless r is a reader's and those have had their share. Only readers ask by key, and they have other holders to go to.
+func (s *Service) loadFor(p *Present, r *wire.EpochRequest) (*pastEpoch, error) {
+	if h := &s.history; len(r.Key) > 0 && h.get(r.Epoch) == nil {
+		now := s.env.Now()
+		if h.paidAt > now+readerStock {
+			return nil, errNoLoad
+		}
+		h.paidAt = max(h.paidAt, now) + shardRest*time.Duration(len(p.Shown.ByKey()))
+	}
+	return s.load(p, r.Epoch)
 }
 
 // answerSketch returns nil if the chronicle no longer has what the sketch was made from.
