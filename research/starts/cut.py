@@ -26,7 +26,7 @@ def start(p):
     c = [program] + p['command'][1:] + ['--log-level', 'debug']
     c[c.index('--cores') + 1], c[c.index('--memory') + 1] = '1', E('MEMORY')
     cores = NODE_CORES[nodes.index(p)] if p in nodes else LOAD_CORES
-    live[p['name']] = sp.Popen(['taskset', '-c', cores] + ['chrt', '-o', '0'] * (p in nodes) + c, stdout=open(f"{OUT}/{p['name']}.log", 'a'), stderr=sp.STDOUT)
+    live[p['name']] = sp.Popen(['taskset', '-c', cores] + c, stdout=open(f"{OUT}/{p['name']}.log", 'a'), stderr=sp.STDOUT)
 
 
 def metrics(p):
