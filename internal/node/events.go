@@ -172,7 +172,7 @@ func (n *Node) computed(s *shards.Shard, batches []*replica.Batch) {
 	n.links.GiveRefunds(s, batches)
 	n.terms.Send(s, last.Seq)
 	likelyCut := n.schedule.OfRound(s, batches[0].Seq, last.Seq)
-	n.heat.OpenAhead(last)
+	n.heat.OpenAhead(s, batches, s.Leads() && !likelyCut && n.schedule.RoundToCome())
 	n.cache.Computed(s, last, likelyCut)
 }
 

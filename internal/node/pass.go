@@ -58,7 +58,7 @@ func (n *Node) advance(s *shards.Shard) {
 	}
 	if s.Active() && n.session.Informed() && n.log.Settled() {
 		s.LogOutcomes(n.log.AddOutcomes)
-		n.session.Report().Attestations = s.Attest(n.session.Report().Attestations)
+		n.session.Report().Attestations = s.AttestUpTo(n.session.Report().Attestations, n.heat.Attestable(s))
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/peers"
-	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/session"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
@@ -76,6 +75,8 @@ type Gauge struct {
 	rates map[uint32]float64 // reads a second of the shards that are hot or have caches
 	runs  map[uint32]uint64  // the reads of each since it has been so
 
+	ahead map[uint32]*ahead // of the shards whose slots are being opened
+
 	held           bool // reads were held back before the last pulse
 	overrun        []uint32
 	looksLeft      int // at a surge
@@ -86,7 +87,7 @@ type Gauge struct {
 
 // New returns the Gauge of a node that nobody has read.
 func New(c Config) *Gauge {
-	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy, starting: c.Starting}
+	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy, starting: c.Starting, ahead: map[uint32]*ahead{}}
 }
 
 // Held reports whether readers had lately been held back at the last pulse.
@@ -222,19 +223,6 @@ func (h *Gauge) warm(shard uint32) {
 	}
 	if job := h.reads.Warm(shard); job != nil {
 		h.env.Go(machine.Upkeep, job, nil)
-	}
-}
-
-// From aheadReads a second, a shard's readers ask for most of its slots within 100 ms.
-const aheadReads = 15_000
-
-// OpenAhead follows the computing of a batch that is likely to be the next cut.
-func (h *Gauge) OpenAhead(batch *replica.Batch) {
-	if batch.Version == nil || h.rates[batch.Version.Shard()] < aheadReads || h.held {
-		return
-	}
-	if job := h.reads.OpenAhead(batch.Version, batch.Data); job != nil {
-		h.env.Go(machine.Vital, job, nil)
 	}
 }
 

@@ -122,7 +122,6 @@ type holding struct {
 	lastWarmth  atomic.Pointer[warmth] // the same, which stays once caches have taken the readers
 	filledPages int                    // so many have had their values cached by Fill since the node came to lead the shard
 	warming     atomic.Bool
-	opening     atomic.Bool // a job of OpenAhead's is under way
 }
 
 type holders struct {

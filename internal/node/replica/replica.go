@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -221,6 +222,11 @@ func (r *Replica) Uncomputed() (from *Batch, batches []*Batch) {
 // Attest appends an attestation for each unsealed batch that is durable and
 // computed here (R1, R20), vetted (R17), and not yet attested since the last word from the sealers.
 func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
+	return r.AttestUpTo(to, math.MaxUint64)
+}
+
+// AttestUpTo is Attest for the batches up to a seq.
+func (r *Replica) AttestUpTo(to []wire.Attestation, seq uint64) []wire.Attestation {
 	for _, b := range r.chain {
 		if b.Durable && b.computed() {
 			r.timeDated(b)
@@ -232,7 +238,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 	r.vetDates()
 	var date uint64 // of the batches so far
 	for i, b := range r.chain {
-		if !b.Durable || !b.computed() {
+		if !b.Durable || !b.computed() || b.Seq > seq {
 			break
 		}
 		if r.rolledBack(b) {

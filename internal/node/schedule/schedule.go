@@ -103,6 +103,9 @@ func (sc *Schedule) OfRound(s *shards.Shard, first, last uint64) bool {
 	return first <= placeOf(s).roundSeq && placeOf(s).roundSeq <= last
 }
 
+// RoundToCome reports whether the round that the next seal is to take has yet to begin.
+func (sc *Schedule) RoundToCome() bool { return !sc.rounds.Passed() }
+
 // Phase returns how far the epoch had come at the last tick.
 func (sc *Schedule) Phase() pace.Phase { return sc.rounds.Phase() }
 
