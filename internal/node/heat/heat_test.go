@@ -1,11 +1,16 @@
 package heat
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/nodetest"
 	"github.com/shardroot/shardroot/internal/node/peers"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // hotReads is a read path in which shard 0 is hot, and gets some of all the reads between two looks.
@@ -87,4 +92,35 @@ func TestASurgeIsReportedWithoutWaitingForPulses(t *testing.T) {
 			t.Error("another surge was heeded at once")
 		}
 	}
+}
+
+func (r *hotReads) OpenAhead(*store.Version, commitment.Point) func() { return func() {} }
+
+func TestAPrimaryAttestsNoBatchOfAVeryHotShardBeforeItsSlotsAreOpen(t *testing.T) {
+	n, h := newGauge(t, &hotReads{hot: 100_000})
+	s := n.Serve(nodetest.State(2, 1))
+	n.Run()
+	h.rates = map[uint32]float64{2: aheadReads}
+	compute := func(seq uint64, superseded bool, action wire.Action) {
+		b := &replica.Batch{Computed: replica.Computed{Version: n.Store.Empty(2, nil, nil)}}
+		b.Seq, b.Body.Action = seq, action
+		h.OpenAhead(s, []*replica.Batch{b}, superseded)
+	}
+	want := func(when string, seq uint64) {
+		t.Helper()
+		if got := h.Attestable(s); got != seq {
+			t.Errorf("%s it may attest up to %d, want %d", when, got, seq)
+		}
+	}
+	compute(1, true, new(wire.Requests))
+	want("ahead of the round", math.MaxUint64)
+	compute(2, false, new(wire.Requests))
+	compute(3, false, new(wire.Requests))
+	want("while it opens", 1)
+	n.Step()
+	want("after one job", 2)
+	compute(4, false, &wire.Requests{Date: 9})
+	want("with a batch that cannot wait", 4)
+	n.Run()
+	want("after both", math.MaxUint64)
 }

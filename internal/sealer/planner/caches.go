@@ -24,16 +24,17 @@ const (
 	overrunGrowth = 48
 	// That takes floodReads a second for each core. Fewer overrun a node only when it has other troubles, as after a power cut.
 	floodReads = 300
-	// A node's spare share of its machine counts as at least leastSpare.
-	leastSpare = 0.4
+	// A node counts for the square of its spare share of its machine, since a read also costs a busy machine more, and for at least leastSpare.
+	leastSpare = 0.35
 	// The members of hot shards become caches only for a shard that has under fewCaches.
 	fewCaches = 16
 	// maxGrowth bounds the growth for reads that were counted.
 	maxGrowth = 10
-	// New caches have a backlog to clear. They are not taken to be overrun until they have served for warmEpochs.
-	warmEpochs = 1
+	// New caches have a backlog to clear, for as long again as they took to fill, and more caches would only bring another.
+	// They are not taken to be overrun until they have served for warmEpochs.
+	warmEpochs = 3
 	// Machines that are only busy bring more caches after busyEpochs.
-	busyEpochs = 3
+	busyEpochs = 5
 	// For surgePlans after a shard got caches, or split while it had some, its holders' pace says nothing of their speed.
 	surgePlans = 12
 	// Caches go when for calmEpochs the rest could carry headroom times the reads, and if those are at most keptShare of all.
@@ -125,7 +126,7 @@ func (r *round) planCaches() {
 		case overrun:
 			r.noteOverrun(s)
 			short = append(short, r.overrunBy(s, capacity))
-		case s.demand() > capacity:
+		case s.counted() > capacity: // A strain that the members have shown says nothing of caches, and so only keeps those.
 			short = append(short, shortfall{s, min(surge*s.demand(), maxGrowth*capacity) - capacity})
 		case s.servedEpochs > busyEpochs && lasting > headroom*capacity && r.mayGrowMuch(s):
 			short = append(short, shortfall{s, r.easyRoom(s) - capacity})
@@ -280,7 +281,7 @@ func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
 				continue
 			}
 			chosen, s.surgeLeft = append(chosen, h.ID), surgePlans
-			spare := max(r.capacity(h)-busy[m], r.capacity(h)/headroom) * max(leastSpare, 1-h.taken)
+			spare := max(r.capacity(h)-busy[m], r.capacity(h)/headroom) * max(leastSpare, (1-h.taken)*(1-h.taken))
 			taken[m], count, reads, s.servedEpochs = true, count+1, reads-spare, 0
 			h.hotReads += r.capacity(h) / surge
 		}

@@ -73,8 +73,8 @@ func TestShardsThatTurnHotTogetherGetDifferentCaches(t *testing.T) {
 	w := askedWorld(t, 2, 25_000, 700, 2500)
 	w.run(1)
 	both := slices.Sorted(slices.Values(slices.Concat(w.Shard(0).Caches, w.Shard(1).Caches)))
-	if copies, machines := len(both), len(slices.Compact(both)); copies < 3*overrunGrowth || machines != copies {
-		t.Errorf("got %d caches on %d machines that are nearly half busy, want at least %d on as many", copies, machines, 3*overrunGrowth)
+	if copies, machines := len(both), len(slices.Compact(both)); copies < 3*overrunGrowth || machines != min(copies, 240-6) {
+		t.Errorf("got %d caches on %d machines that are nearly half busy, want at least %d, and two on none while one is free", copies, machines, 3*overrunGrowth)
 	}
 }
 
@@ -173,5 +173,32 @@ func TestBusyMachinesBringNoFewMoreCaches(t *testing.T) {
 	first := len(w.Shard(0).Caches)
 	if w.run(4 * busyEpochs); first < 2*overrunGrowth || len(w.Shard(0).Caches) != first {
 		t.Errorf("it got %d caches, and then had %d", first, len(w.Shard(0).Caches))
+	}
+}
+
+func TestTheBacklogOfAStartBringsNoMoreCaches(t *testing.T) {
+	t.Parallel()
+	w := askedWorld(t, 1, 50_000, 700, 2500)
+	heat := w.heat
+	w.heat, w.pace = nil, func(wire.Peer) wire.Pace { return wire.Pace{MachinePercent: 2} }
+	w.run(3)
+	w.heat = heat
+	w.run(1)
+	first := len(w.Shard(0).Caches)
+	overrun := func(p wire.Peer) []wire.Heat {
+		if !slices.Contains(w.Shard(0).Caches, p) {
+			return nil
+		}
+		return []wire.Heat{{ReadsPerSecond: 2500, Overrun: true}}
+	}
+	w.heat = overrun
+	w.run(2)
+	w.heat = heat
+	if w.run(4 * busyEpochs); first == 0 || len(w.Shard(0).Caches) != first {
+		t.Errorf("it got %d caches, and then had %d", first, len(w.Shard(0).Caches))
+	}
+	w.heat = overrun
+	if w.run(2); len(w.Shard(0).Caches) <= first {
+		t.Errorf("its %d caches are overrun long after the start, and it has no more", first)
 	}
 }
