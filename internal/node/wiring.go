@@ -83,7 +83,7 @@ func (n *Node) connectWrites(checker *signing.Checker) {
 	})
 	rounds := pace.NewRounds[*shards.Shard](n.allowance.Speed, n.config.Settings.SealGap(), n.config.Self.Number())
 	n.parts = txn.NewFlow(txn.Config{
-		Session: n.session, Shards: n.shards, Rounds: rounds, Cores: n.env.Cores(), Allowance: n.allowance,
+		Session: n.session, Shards: n.shards, Rounds: rounds, Cores: n.env.Cores(), Now: n.env.Now, Allowance: n.allowance,
 		Reshapes: n.reshapes.Ready, Returning: func() bool { return n.intake.Returned() },
 	})
 	n.schedule = schedule.New(schedule.Config{

@@ -132,7 +132,7 @@ func TestLightNodesHaveTheirRoundsApartUnlessPartsWait(t *testing.T) {
 		times := map[time.Duration]bool{}
 		for node := range 10 {
 			r, now := NewRounds[int](NewSpeed(interval, 1), gap, node), time.Duration(0)
-			r.HasParts(parts)
+			r.HasParts(parts, 0)
 			for r.Sealed(0, 0); r.Phase() == Opening; now += machine.TickInterval {
 				r.Take(now, nil)
 			}
@@ -406,6 +406,22 @@ func TestALongRoundAndAFullWindowCloseSeveralTicksOfWorkAtATime(t *testing.T) {
 		}
 		if want := 3 * shards / 40; closed != want {
 			t.Errorf("%s closed %d shards in its first step, want %d", name, closed, want)
+		}
+	}
+}
+
+func TestTheCutoffOfPartsDoesNotDependOnWhenTheNoticeComes(t *testing.T) {
+	const sealedAt = time.Minute
+	for _, c := range []struct{ partsSince, notice, want time.Duration }{
+		{0, gap / 20, sealedAt + gap/10},
+		{0, gap / 2, sealedAt + gap/10},
+		{sealedAt + gap/3, gap / 20, 0},
+	} {
+		r := NewRounds[int](NewSpeed(interval, 1), gap, 0)
+		r.HasParts(true, c.partsSince)
+		r.Sealed(sealedAt, sealedAt+c.notice)
+		if r.HasParts(true, sealedAt+gap/2); r.Cutoff(sealedAt+gap/2) != c.want {
+			t.Errorf("with parts since %v and a notice after %v, the cutoff is %v, want %v", c.partsSince, c.notice, r.Cutoff(sealedAt+gap/2), c.want)
 		}
 	}
 }

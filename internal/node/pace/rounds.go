@@ -74,11 +74,12 @@ type Rounds[S any] struct {
 	// awaited says that no notice of that seal has come, and again that it came only after the round.
 	awaited, again bool
 
-	queue     []waiting[S] // oldest first
-	openBytes int64
-	tookBytes int64 // since the last round began
-	parts     bool
-	crowded   bool
+	queue      []waiting[S] // oldest first
+	openBytes  int64
+	tookBytes  int64 // since the last round began
+	parts      bool
+	partsSince time.Duration
+	crowded    bool
 
 	// The round takes the first shards of the queue.
 	shards, taken   int
@@ -104,7 +105,22 @@ func (r *Rounds[S]) Capacity() int {
 
 // HasParts tells r whether parts of transactions wait. All nodes then begin their rounds together, since
 // a transaction that came between two of those would be offered in vain.
-func (r *Rounds[S]) HasParts(has bool) { r.parts = has }
+func (r *Rounds[S]) HasParts(has bool, now time.Duration) {
+	if has && !r.parts {
+		r.partsSince = now
+	}
+	r.parts = has
+}
+
+// Cutoff returns by when a new part must have come, for the round that begins now. It is the same on all nodes that had parts
+// then, though their notices come at different times, and their shards are ready at different times after those.
+// It is zero if there is none, so that an idle node keeps no transaction waiting.
+func (r *Rounds[S]) Cutoff(now time.Duration) time.Duration {
+	if at := r.pointAt + r.percent(firstPercent); r.partsSince <= at {
+		return min(at, now)
+	}
+	return 0
+}
 
 // InCrowd tells r whether the registry is large, and the node has only plain writes to do, with no trouble.
 func (r *Rounds[S]) InCrowd(is bool) { r.crowded = is }

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -32,10 +33,11 @@ type Part struct {
 	// It goes only into batches that are judged before LastEpoch. That member sets it, and otherwise it is zero until the part has been in a batch.
 	LastEpoch uint64
 
-	first bool  // it is that member's turn
-	seen  bool  // it was waiting when a batch took parts
-	rank  uint8 // of the favour that the seal of that batch gave it (T5)
-	turn  Turn
+	cameAt time.Duration
+	first  bool  // it is that member's turn
+	seen   bool  // it was waiting when a batch took parts
+	rank   uint8 // of the favour that the seal of that batch gave it (T5)
+	turn   Turn
 	// satOut says that its turn has kept it from the last batch.
 	satOut   bool
 	measured Load // zero until it is first needed
@@ -72,6 +74,7 @@ type partQueue struct {
 	turns            Turns
 	freeWork         int // of the backlog
 	stride           uint64
+	cutoff           time.Duration
 }
 
 func (q *partQueue) add(p *Part) {
@@ -96,8 +99,15 @@ func (q *partQueue) joins(p *Part) bool {
 	return ok
 }
 
-// SetStride has the next offers be for the next epoch that is a multiple of stride (T10).
-func (r *Replica) SetStride(stride uint64) { r.parts.stride = stride }
+// SetRound has the next offers be for the next epoch that is a multiple of stride, and leave out the new parts that came after cutoff, unless that is zero (T10).
+func (r *Replica) SetRound(stride uint64, cutoff time.Duration) {
+	r.parts.stride, r.parts.cutoff = stride, cutoff
+}
+
+// misses reports whether p is new, and has come too late for a round. Its partners have then most likely missed theirs.
+func (p *Part) misses(cutoff time.Duration) bool {
+	return 0 < cutoff && cutoff < p.cameAt && !p.seen && p.turn == Free && p.PassedBy == 0
+}
 
 // Backlog measures the parts that wait for a batch.
 func (r *Replica) Backlog() Load { return r.parts.backlog }
@@ -117,6 +127,9 @@ func (r *Replica) AdmitPart(p *Part) {
 	}
 	if idEpoch := p.Txn.ID.Epoch; idEpoch < r.ids.from && idEpoch >= r.host.OldestID(r.epoch) {
 		r.wantIDs(idEpoch) // In the round, that would cost the part its epoch.
+	}
+	if p.cameAt == 0 {
+		p.cameAt = r.host.Now()
 	}
 	r.parts.add(p)
 }
@@ -148,7 +161,10 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 	}
 	slices.SortStableFunc(waiting, comparePriority)
 	waiting = slices.DeleteFunc(waiting, func(p *Part) bool {
-		if p.seen = true; q.joins(p) {
+		if p.misses(q.cutoff) {
+			q.add(p)
+			return true
+		} else if p.seen = true; q.joins(p) {
 			return true
 		}
 		verdict := r.screen(p.Txn.Fingerprint(), p.Txn.ID.Epoch, oldest, &p.Txn.Proof, p.Ticket)

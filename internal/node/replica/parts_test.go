@@ -382,3 +382,16 @@ func TestR7AReplicaThatIsResetStillKnowsTheIDsThatItComputed(t *testing.T) {
 		t.Errorf("its notes lead back to epoch %d", rc.Through.Epoch)
 	}
 }
+
+func TestT10OnlyANewPartMissesTheCutoff(t *testing.T) {
+	b, called := newBench(t, 1), partOf("called", 1)
+	b.hear()
+	b.SetTurns(Turns{Of: map[wire.Fingerprint]Turn{called.Fingerprint(): Called}})
+	b.AdmitPart(&Part{Txn: new(partOf("early", 1)), cameAt: 1})
+	b.AdmitPart(&Part{Txn: new(partOf("late", 1)), cameAt: 3})
+	b.AdmitPart(&Part{Txn: &called, cameAt: 3})
+	b.SetRound(1, 2)
+	if got, want := keysOf(b.mainRound()), []string{"called", "early"}; !slices.Equal(got, want) || b.Backlog().Work == 0 {
+		t.Errorf("the batch has %v, want %v and the other waiting", got, want)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -43,8 +44,8 @@ func (r *Replica) SetTurns(turns Turns) {
 // FreeWork returns that of the Free parts that wait for a batch.
 func (r *Replica) FreeWork() int { return r.parts.freeWork }
 
-// AppendBacklog appends the parts that are not answered, or the first so many in their order. The round has room for so much Free work.
-func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, freeWork int) []wire.WaitingPart {
+// AppendBacklog appends the parts that are not answered, or the first so many in their order. The round has room for so much Free work, which has come by cutoff.
+func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, freeWork int, cutoff time.Duration) []wire.WaitingPart {
 	parts := slices.Clone(r.parts.waiting)
 	for _, b := range r.chain {
 		for _, w := range b.partWaiters {
@@ -59,7 +60,7 @@ func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, fr
 			Work: uint16(p.load().Work), Places: uint16(1 + p.load().Bytes/(MaxBatchBytes/wire.MaxParts)),
 		}
 		w.Here, w.Total = p.Txn.Signed()
-		if turn := r.parts.turns.Of[w.Fingerprint]; turn == Free && !r.parts.turns.Full {
+		if turn := r.parts.turns.Of[w.Fingerprint]; turn == Free && !r.parts.turns.Full && !p.misses(cutoff) {
 			w.InRound, freeWork = freeWork > 0, freeWork-int(w.Work)
 		} else {
 			w.InRound = turn == Called

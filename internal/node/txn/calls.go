@@ -13,6 +13,7 @@ import (
 
 // ReportBacklog comes as the round begins, so the leader has it even if all the round's offers are late.
 func (f *Flow) ReportBacklog() {
+	f.cutoff = f.rounds.Cutoff(f.now())
 	// The leader times the epoch's offers from this report, so one that has had some gets no second.
 	if f.toldIn == f.session.Epoch() && len(f.told) > 0 && slices.ContainsFunc(f.shards.Routes(), func(s *shards.Shard) bool { return partsOf(s).seq != 0 }) {
 		return
@@ -35,7 +36,7 @@ func (f *Flow) ReportBacklog() {
 	for i, s := range waiting {
 		backlog.Stride = max(backlog.Stride, uint8(f.stride(s)))
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
-		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, f.budget.Share(s.FreeWork(), f.all.freeWork))
+		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, f.budget.Share(s.FreeWork(), f.all.freeWork), f.cutoffOf(s))
 	}
 	work := 0
 	for _, p := range backlog.Parts {

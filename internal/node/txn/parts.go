@@ -28,7 +28,7 @@ func (f *Flow) Count(s *shards.Shard) {
 	all.backlog = all.backlog.Plus(1, own.backlog).Plus(-1, was.backlog)
 	all.unanswered, *was = all.unanswered.Plus(1, own.unanswered).Plus(-1, was.unanswered), own
 	assert.That(all.freeWork >= 0 && all.backlog.Work >= 0 && all.unanswered.Work >= 0, "the node's parts are the sum of its shards'")
-	f.rounds.HasParts(all.unanswered.Work > 0)
+	f.rounds.HasParts(all.unanswered.Work > 0, f.now())
 	// However slow the node, one transaction must have room for all its parts at once.
 	free := min(all.unanswered.Work, max(2*f.budget.Allows(f.rounds.Capacity()), replica.MaxTxnWork))
 	f.allowance.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
@@ -46,6 +46,14 @@ func (f *Flow) MayOffer(s *shards.Shard) bool {
 // stride returns how many epochs the offers of s need.
 func (f *Flow) stride(s *shards.Shard) uint64 {
 	return max(partsOf(s).pace.Stride(f.beat()), f.passage.Stride(f.session.Settings().SealGap()))
+}
+
+// cutoffOf returns by when a new part must have come to s. A slow shard takes all, since its partners offer theirs again and again.
+func (f *Flow) cutoffOf(s *shards.Shard) time.Duration {
+	if f.stride(s) > 1 {
+		return 0
+	}
+	return f.cutoff
 }
 
 func (f *Flow) beat() uint64 { return f.session.BeatOf(f.session.Epoch()) }
@@ -79,7 +87,7 @@ func (f *Flow) Next(s *shards.Shard, writesDue bool) (work int, now bool) {
 		return 0, true
 	}
 	partsOf(s).due, partsOf(s).stride = false, f.stride(s)
-	s.SetStride(partsOf(s).stride)
+	s.SetRound(partsOf(s).stride, f.cutoffOf(s))
 	return max(1, f.budget.Share(s.FreeWork(), f.all.freeWork)), true
 }
 

@@ -5,6 +5,8 @@
 package txn
 
 import (
+	"time"
+
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -16,7 +18,8 @@ import (
 type Rounds interface {
 	Capacity() int
 	Noticed() bool
-	HasParts(has bool)
+	HasParts(has bool, now time.Duration)
+	Cutoff(now time.Duration) time.Duration
 }
 
 // Config describes a Flow.
@@ -25,6 +28,7 @@ type Config struct {
 	Shards  *shards.Table
 	Rounds  Rounds
 	Cores   int
+	Now     func() time.Duration
 	// Allowance is told how much of the window the waiting parts leave free.
 	Allowance *pace.Allowance
 	// Reshapes reports whether s is ready to split or merge.
@@ -38,6 +42,7 @@ type Flow struct {
 	session   *session.Session
 	shards    *shards.Table
 	rounds    Rounds
+	now       func() time.Duration
 	allowance *pace.Allowance
 	reshapes  func(*shards.Shard) bool
 	returning func() bool
@@ -48,6 +53,8 @@ type Flow struct {
 	// Until this epoch, more plain writes are expected.
 	plainUntil uint64
 
+	// cutoff is by when the new parts of this round have come.
+	cutoff time.Duration
 	// told is the last backlog that the leading sealer was told of.
 	told   []wire.WaitingPart
 	toldIn uint64 // the newest epoch then
@@ -76,7 +83,7 @@ var partsOf = shards.NewLocal[standing]()
 // NewFlow returns a Flow that limits nothing until some offers are late.
 func NewFlow(c Config) *Flow {
 	return &Flow{
-		session: c.Session, shards: c.Shards, rounds: c.Rounds, allowance: c.Allowance, reshapes: c.Reshapes, returning: c.Returning,
+		session: c.Session, shards: c.Shards, rounds: c.Rounds, now: c.Now, allowance: c.Allowance, reshapes: c.Reshapes, returning: c.Returning,
 		budget: pace.NewBudget(c.Session.Settings().SealGap(), c.Cores),
 	}
 }

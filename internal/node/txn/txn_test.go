@@ -24,7 +24,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{Node: nodetest.New(t)}
 	r.shard = r.Serve(nodetest.State(0, nodetest.Self))
 	r.flow = NewFlow(Config{
-		Session: r.Session, Shards: r.Shards, Rounds: pace.NewRounds[int](pace.NewSpeed(nodetest.Interval, 1), nodetest.Interval/2, 0), Cores: 1, Allowance: new(pace.Allowance),
+		Session: r.Session, Shards: r.Shards, Rounds: pace.NewRounds[int](pace.NewSpeed(nodetest.Interval, 1), nodetest.Interval/2, 0), Cores: 1, Now: r.Now, Allowance: new(pace.Allowance),
 		Reshapes: func(*shards.Shard) bool { return r.reshapes }, Returning: func() bool { return r.returning },
 	})
 	r.part = r.Write("k").AsPart()

@@ -14,7 +14,7 @@ import (
 
 // seal makes the next epoch. Shards without a fitting cut are carried forward (R3).
 func (l *Ledger) seal(e *Seal) {
-	cuts := l.takeCuts(e)
+	cuts, whole := l.takeCuts(e)
 	before := *l.Freeze()
 	l.Epoch++
 	l.countSeal(e.Interim)
@@ -29,7 +29,7 @@ func (l *Ledger) seal(e *Seal) {
 		sum = append(sum, p)
 	}
 	add(l.Sum, 1)
-	seconds := l.secondsFit(cuts)
+	seconds := whole && l.secondsFit(cuts)
 	for _, cut := range cuts {
 		old := l.Shard(cut.Shard)
 		if old == nil || old.CutEpoch == l.Epoch || !l.fits(old, cut) || yields(old, cut, cuts) {

@@ -46,6 +46,26 @@ func TestAStagedCutCountsOnlyInTheNextSealAndOnlyIfThatNamesIt(t *testing.T) {
 	}
 }
 
+func TestT6AStagedSecondOutcomeCountsOnlyIfEveryNamedCutWasStaged(t *testing.T) {
+	for names, want := range map[byte]uint64{1: 1, 3: 0} {
+		l := started(t)
+		cut := nextCut(l)
+		cut.Second = &Outcome{Taken: wire.Bitmap{1}, Sums: cut.Sums}
+		apply(t, l, &Entry{Staged: []StagedCut{StagedCut(cut)}})
+		l, err := Restore(l.params, codec.Append(nil, &l.State))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if apply(t, l, &Entry{Seal: &Seal{Epoch: 1, Staged: wire.Bitmap{names}}}); l.Shard(0).Cut.Seq != cut.Head.Seq+want {
+			t.Errorf("a seal that names %b has the batch %d, want %d", names, l.Shard(0).Cut.Seq, cut.Head.Seq+want)
+		}
+		other := cut
+		if other.Second = (&Outcome{Taken: wire.Bitmap{3}, Sums: cut.Sums}); (*StagedCut)(&cut).Is(&other) {
+			t.Error("a staged cut stands for one that takes other parts")
+		}
+	}
+}
+
 func TestStagedCutsKnowEveryFieldOfACut(t *testing.T) {
 	if got := reflect.TypeFor[Cut]().NumField(); got != 15 {
 		t.Errorf("a Cut has %d fields; each must be in StagedCut's Walk and Is, or in Plain", got)

@@ -24,6 +24,8 @@ type Book struct {
 	shards []uint32           // those in heard, in order of arrival
 	// rebooting has the boots whose successors have asked to be registered since the last seal.
 	rebooting map[ledger.NodeBoot]bool
+	// expected has the shards that are to offer for the next seal, by their nodes' backlogs.
+	expected wire.Bitmap
 	hints
 	misses
 	turns
@@ -97,7 +99,7 @@ func (b *Book) Sealed(epoch uint64) {
 		delete(b.heard, shard)
 		return true
 	})
-	b.rebooting = nil
+	b.rebooting, b.expected = nil, nil
 	b.forget(epoch)
 }
 

@@ -20,9 +20,10 @@ const shards = 3
 type desk struct {
 	*testing.T
 	offers.Book
-	setup *committest.Setup
-	units []commitment.Report // of each shard with 1 in slot 0
-	state ledger.State
+	setup    *committest.Setup
+	units    []commitment.Report // of each shard with 1 in slot 0
+	state    ledger.State
+	foreseen int // cuts that took all their offers
 }
 
 func newDesk(t *testing.T) *desk {
@@ -117,12 +118,21 @@ func (d *desk) seal(parts string, spoil func(*round)) string {
 	}
 	lists, _ := d.Unchecked(&d.state, r.mostOffers, 0)
 	offers.Judge(lists, offers.Misfits(d.setup.Checker, lists, rand.NewChaCha8([32]byte{1})))
+	foreseen := slices.Clone(r.seal.Cuts)
+	for i := range foreseen {
+		d.Foresee(&d.state, &foreseen[i])
+	}
 	d.Choose(&d.state, &r.seal, func(s *ledger.Shard) bool { return r.granting && s.Shard == 1 })
 	d.state.Epoch++
 	d.Sealed(d.state.Epoch)
 	fates := make([]string, len(texts))
 	for _, cut := range r.seal.Cuts {
 		fates[cut.Shard] = d.fates(&cut, strings.Fields(texts[cut.Shard]))
+		if guess := &foreseen[cut.Shard]; guess.Second != nil && cut.Second != nil && slices.Equal(guess.Second.Taken, cut.Second.Taken) && cut.Plain() {
+			if d.foreseen++; !(*ledger.StagedCut)(guess).Is(&cut) {
+				d.Errorf("shard %d takes all its offers, but not as was foreseen", cut.Shard)
+			}
+		}
 	}
 	return strings.Join(fates, "|")
 }
@@ -263,5 +273,19 @@ func TestHintsAcrossEpochs(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACutIsStagedOnlyWithTheOffersThatItsBacklogAnnounces(t *testing.T) {
+	d, cut := newDesk(t), &ledger.Cut{}
+	if !d.Foresee(&d.state, cut) || cut.Second != nil {
+		t.Error("the cut of a shard without parts is not staged as it is")
+	}
+	d.HearBacklog(&d.state, 1, &wire.Backlog{Parts: []wire.WaitingPart{{InRound: true}}}, 0)
+	if d.Foresee(&d.state, cut) {
+		t.Error("a cut is staged that its shard's offers will replace")
+	}
+	if d.seal("a1/2 b1/2|a1/2 b1/2 c1/2", nil); d.foreseen != 1 || !d.Foresee(&d.state, cut) {
+		t.Errorf("%d cuts were foreseen, want 1, or offers are still awaited after their seal", d.foreseen)
 	}
 }

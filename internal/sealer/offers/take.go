@@ -51,28 +51,52 @@ func subtractions(offerings []offering) (moves int) {
 	return moves
 }
 
+// outcomeOf returns that of a cut if some of its offers are taken, or nil if none is. The others are yet to be subtracted.
+func outcomeOf(cut *ledger.Cut, offers []wire.Offer, all *wire.Commitment, isTaken func(offer int) bool) *ledger.Outcome {
+	outcome, taken := &ledger.Outcome{Sums: cut.Sums}, make([]wire.Fingerprint, 0, len(offers))
+	for i := range offers {
+		if !isTaken(i) {
+			continue
+		}
+		outcome.Taken.Add(int(offers[i].Part))
+		if taken = append(taken, offers[i].Fingerprint); offers[i].Writes() {
+			outcome.Data, outcome.Top = all.Data, all.Terms[1:] // The first term is the tag, which has done its job.
+		}
+	}
+	if len(taken) == 0 {
+		return nil
+	}
+	outcome.IDs = wire.CommittedIDs(cut.IDs, taken)
+	return outcome
+}
+
+// Foresee gives a cut the second outcome that it most likely gets, in which all its offers are taken.
+// It reports false if that is not known yet, since the shard's offers have still to come or to be checked.
+func (b *Book) Foresee(s *ledger.State, cut *ledger.Cut) bool {
+	l := b.primary(s, cut.Shard)
+	if l == nil {
+		return !b.expected.Has(int(cut.Shard))
+	} else if l.Head != cut.Head || l.verdict != good {
+		return l.Head == cut.Head && len(l.Offers.List) == 0
+	}
+	cut.Second = outcomeOf(cut, l.Offers.List, &l.Offers.All, func(int) bool { return true })
+	return true
+}
+
 // take gives each cut that has offers left the outcome with all of those.
 func take(offerings []offering) {
 	var sums []curve.Sum
 	var results []*curve.Point // of each sum
 	for k := range offerings {
 		f := &offerings[k]
-		outcome := &ledger.Outcome{Sums: f.cut.Sums}
-		var taken []wire.Fingerprint
-		for i := range f.offers {
-			if !f.txns[i].dropped {
-				outcome.Taken.Add(int(f.offers[i].Part))
-				taken = append(taken, f.offers[i].Fingerprint)
-			}
-		}
-		if len(taken) == 0 {
+		outcome := outcomeOf(f.cut, f.offers, f.all, func(i int) bool { return !f.txns[i].dropped })
+		if f.cut.Second = outcome; !f.takesWrites() {
 			continue
 		}
-		if outcome.IDs, f.cut.Second = wire.CommittedIDs(f.cut.IDs, taken), outcome; !f.takesWrites() {
-			continue
-		}
-		outcome.Data, outcome.Top = f.all.Data, slices.Clone(f.all.Terms[1:]) // The first term is the tag, which has done its job.
 		less := f.less()
+		if len(less) > 0 {
+			outcome.Top = slices.Clone(outcome.Top)
+		}
 		scalars := make([]curve.Scalar, len(less))
 		for level := 0; len(less) > 0 && level <= len(outcome.Top); level++ {
 			result, points := &outcome.Data, make([]curve.Point, len(less))

@@ -75,6 +75,11 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 		own.heardAt = before.heardAt // Its round began before the last seal.
 	}
 	b.backlogs[from] = own
+	for i := range own.Parts {
+		if p := &own.Parts[i]; p.InRound && !own.SitsOut(s.Epoch+1) {
+			b.expected.Add(int(p.Shard))
+		}
+	}
 }
 
 func (r *record) took(f wire.Fingerprint) bool {

@@ -42,6 +42,9 @@ func (p *Proposer) checkOffers(done func()) {
 		p.checking, p.checkTime = false, p.checkTime+p.env.Now()-startedAt
 		misfits := slices.Concat(failed...)
 		offers.Judge(lists, misfits)
+		for _, l := range lists {
+			p.staged().await(l.Shard)
+		}
 		for _, l := range misfits {
 			p.env.Log().Warn("a primary's offers are not those attested, or do not fit their terms",
 				"node", l.By.Node, "shard", l.Shard, "seq", l.Head.Seq)

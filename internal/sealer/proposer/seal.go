@@ -83,7 +83,7 @@ func (p *Proposer) check(then func()) {
 		p.checking, p.checkTime = false, p.checkTime+p.env.Now()-startedAt
 		for _, c := range candidates {
 			c.verdict = good
-			p.staged().await(c)
+			p.staged().await(c.Shard)
 		}
 		for _, c := range slices.Concat(failed...) {
 			p.pool.reject(c)

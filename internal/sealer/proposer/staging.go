@@ -27,6 +27,7 @@ func (p *Proposer) staged() *staging {
 }
 
 // stage proposes the cuts that wait, if they are many. A shard is staged once in an epoch, since it may have any number of cuts.
+// One that has parts waits for their offers, and is staged as if all were taken.
 func (p *Proposer) stage() {
 	s := p.staged()
 	if len(s.waiting) < minStaged || p.log.Leading() != p.term || p.barred() {
@@ -37,21 +38,20 @@ func (p *Proposer) stage() {
 	}
 	cuts := make([]ledger.StagedCut, 0, len(s.waiting))
 	for _, number := range s.waiting {
-		if cut, ok := p.pool.cut(&p.ledger.State, number); ok && cut.Plain() && s.cuts[number] == nil {
+		if cut, ok := p.pool.cut(&p.ledger.State, number); ok && cut.Plain() && s.cuts[number] == nil && p.offers.Foresee(&p.ledger.State, &cut) {
 			cuts = append(cuts, ledger.StagedCut(cut))
 			s.cuts[number] = &cuts[len(cuts)-1]
 		}
 	}
-	s.waiting = s.waiting[:0]
-	if !p.log.Propose(codec.Append(make([]byte, 0, len(cuts)*usualCutBytes), &ledger.Entry{Staged: cuts})) {
+	if s.waiting = s.waiting[:0]; len(cuts) > 0 && !p.log.Propose(codec.Append(make([]byte, 0, len(cuts)*usualCutBytes), &ledger.Entry{Staged: cuts})) {
 		clear(s.cuts)
 	}
 }
 
-// await notes that a candidate has passed its check. The seal adds to the cuts of those with offers, so they are not staged.
-func (s *staging) await(c *candidate) {
-	if c.Offers == nil && (s.cuts == nil || s.cuts[c.Shard] == nil) {
-		s.waiting = append(s.waiting, c.Shard)
+// await notes that a shard's candidate or its offers have passed their check.
+func (s *staging) await(shard uint32) {
+	if s.cuts == nil || s.cuts[shard] == nil {
+		s.waiting = append(s.waiting, shard)
 	}
 }
 
