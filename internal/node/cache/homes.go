@@ -133,7 +133,7 @@ func (s *Shard) Strips() [][]byte {
 // Owner returns the cache that clients ask about key, or zero if that is not known.
 func (s *Shard) Owner(key []byte) wire.Peer {
 	if fences := s.Strips(); fences != nil && len(s.Caches) > 0 {
-		return s.Caches[stripAmong(fences, key)*len(s.Caches)/len(fences)]
+		return OwnerAmong(s.Caches, fences, key)
 	}
 	return 0
 }

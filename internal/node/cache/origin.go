@@ -59,6 +59,7 @@ type Replica struct {
 	Failed func(error)
 	// Sought, unless nil, reports whether a slot was read while the shard was last hot.
 	Sought func(slot uint32) bool
+	Strips *Strips // may be nil
 }
 
 type replicaOrigin struct {
@@ -210,24 +211,7 @@ func (o *replicaOrigin) open(pages []*wire.ProvenPage) error {
 }
 
 func (o *replicaOrigin) fences() ([][]byte, []wire.KeyRange) {
-	return StripsOf(o.Version), soughtIn(&o.Replica)
-}
-
-// StripsOf returns the keys at which a state's strips start.
-func StripsOf(v *store.Version) [][]byte {
-	pages := v.SlotsUsed()
-	fences := make([][]byte, min(pages, maxStrips))
-	for i := range fences {
-		fences[i] = v.Dir().Fence(i * pages / len(fences))
-	}
-	return fences
-}
-
-// OwnerIn returns which of a shard's caches owns key, by the strips of a state.
-func OwnerIn(v *store.Version, caches []wire.Peer, key []byte) wire.Peer {
-	pages := v.SlotsUsed()
-	strips := min(pages, maxStrips)
-	return caches[((v.PageOf(key)+1)*strips-1)/pages*len(caches)/strips]
+	return o.Strips.Of(o.Version), soughtIn(&o.Replica)
 }
 
 type cacheOrigin struct {

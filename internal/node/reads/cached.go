@@ -209,7 +209,7 @@ func (s *Service) toOwner(v *view, key []byte, err error) *httpwire.Error {
 	if version == nil || !wire.SparesMembers(len(holders.Caches), len(holders.Members)) {
 		return nil
 	}
-	node, ok := s.Address(cache.OwnerIn(version, holders.Caches, key))
+	node, ok := s.Address(cache.OwnerAmong(holders.Caches, h.strips.Of(version), key))
 	if !ok {
 		return nil
 	}
@@ -262,7 +262,7 @@ func (s *Service) Strips(key []byte) ([][]byte, error) {
 	} else if h := v.holding(key); h == nil {
 		return nil, s.elsewhere(key, nil, httpwire.NotHeld, "this node does not hold that key's shard")
 	} else if version := s.newestVersion(v, h); version != nil {
-		return cache.StripsOf(version), nil
+		return h.strips.Of(version), nil
 	}
 	return nil, s.elsewhere(key, nil, httpwire.Unavailable, "this node does not have that shard's strips yet")
 }
@@ -307,7 +307,9 @@ func (s *Service) SealedReplica(epoch uint64, key []byte) (_ cache.Replica, err 
 			s.cfg.Damaged(c.shard, fmt.Errorf("supplying epoch %d: %w", epoch, err))
 		}
 	}
-	return cache.Replica{
-		Version: version, State: commitment.State{Prover: prover, Seq: c.seq, Data: c.data}, Failed: failed, Sought: v.holdingOf(c.shard).wasSought,
-	}, nil
+	r := cache.Replica{Version: version, State: commitment.State{Prover: prover, Seq: c.seq, Data: c.data}, Failed: failed}
+	if h := v.holdingOf(c.shard); h != nil {
+		r.Sought, r.Strips = h.wasSought, &h.strips
+	}
+	return r, nil
 }

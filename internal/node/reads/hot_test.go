@@ -1,6 +1,7 @@
 package reads_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -163,5 +164,26 @@ func TestACachedPageProvesWhatTheStoreDoes(t *testing.T) {
 	}
 	if got := cached.Counts().PageMisses; got != misses {
 		t.Errorf("%d reads went to the store for their pages", got-misses)
+	}
+}
+
+func TestAShardsStripsStayUntilTheyAreUneven(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1, PageRecords: 4})
+	insert := func(format string, count int) [][]byte {
+		for i := range count {
+			c.Seal(put(fmt.Sprintf(format, i), "v"))
+		}
+		starts, err := c.Nodes[0].Reads.Strips([]byte("a"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return starts
+	}
+	first := insert("a%02d", 20)
+	if got := insert("a00%d", 3); !slices.EqualFunc(got, first, bytes.Equal) {
+		t.Errorf("one more page changed them from %q to %q", first, got)
+	}
+	if got := insert("a00x%02d", 10); slices.EqualFunc(got, first, bytes.Equal) {
+		t.Errorf("they are still %q, though one has a third of the shard", got)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/cache"
 )
 
 // A view is what readers see between two calls of Publish. It is immutable.
@@ -119,6 +120,7 @@ type holding struct {
 	lapAt       atomic.Int64           // when those last were a multiple of lapReads
 	reported    uint64                 // reads at the last TakeReadCounts
 	warmth      atomic.Pointer[warmth] // nil unless the shard is hot
+	strips      cache.Strips
 	lastWarmth  atomic.Pointer[warmth] // the same, which stays once caches have taken the readers
 	filledPages int                    // so many have had their values cached by Fill since the node came to lead the shard
 	warming     atomic.Bool

@@ -38,11 +38,8 @@ func (h *holding) noteSlot(slot uint32, atLeast int32) {
 	}
 }
 
-// wasSought reports whether a slot of h, which may be nil, was read while the shard was last hot.
+// wasSought reports whether a slot of h was read while the shard was last hot.
 func (h *holding) wasSought(slot uint32) bool {
-	if h == nil {
-		return false
-	}
 	w := h.lastWarmth.Load()
 	return w != nil && (*w)[slot].Load() != unread
 }
