@@ -103,7 +103,8 @@ func (c *Client) IsWatchOf(s *WatchState, options WatchOptions) bool {
 	})
 }
 
-// isSparse reports whether s is best surveyed. Over many epochs it is if one request will do, since shards may not know the first.
+// isSparse reports whether s is best surveyed. Over many epochs it is if one request will do, or it has only
+// names, since shards may not know the first epoch.
 func (s *WatchState) isSparse(leap bool) bool {
 	shards := 0
 	for i := range s.pages {
@@ -111,9 +112,10 @@ func (s *WatchState) isSparse(leap bool) bool {
 			shards++
 		}
 	}
-	most := httpwire.MaxSpans
-	if !leap {
-		most = min(most, max(fewPages, namePages*len(spansOf(s.pages))))
+	ofNames := namePages * len(spansOf(s.pages))
+	most := min(httpwire.MaxSpans, max(fewPages, ofNames))
+	if leap {
+		most = max(httpwire.MaxSpans, ofNames)
 	}
 	return len(s.pages) > 0 && len(s.pages) <= max(most, namePages*shards)
 }

@@ -349,8 +349,9 @@ export class Watcher {
   /** Gives undefined if the step must go shard by shard. */
   private async survey(when: Parameters<WatchSource["survey"]>[1]): Promise<Surveyed | undefined> {
     const { pages, at } = this;
-    // Over many epochs one request is better in any case, since shards may not know the first.
-    const most = Math.min(REQUEST_SPANS, when.epoch === at.epoch + 1 ? Math.max(FEW_PAGES, NAME_PAGES * this.spans.length) : Infinity);
+    // Over many epochs it is better for one request's pages, and for any number of names, since shards may not know the first epoch.
+    const ofNames = NAME_PAGES * this.spans.length;
+    const most = when.epoch === at.epoch + 1 ? Math.min(REQUEST_SPANS, Math.max(FEW_PAGES, ofNames)) : Math.max(REQUEST_SPANS, ofNames);
     if (pages.length > Math.max(most, NAME_PAGES * new Set(pages.map((page) => page.shard)).size)) return undefined;
     const proven = pages.map((): ProvenPage[] => []);
     let left = pages.map(({ lo, hi, records }, page) => ({ lo, hi, records, since: at.epoch, page }));

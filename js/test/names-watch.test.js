@@ -170,6 +170,8 @@ test("catching up from beyond the window costs what changed, and shows every ver
   const prefixes = Array.from({ length: 20 }, (_, n) => `k/${n}/`);
   const minEpoch = await brief.load(prefixes.flatMap((prefix) => Array.from({ length: 30 }, (_, n) => ({ key: prefix + n, value: "v" }))));
   const saved = (await (await connect({ nodes: brief.urls }, brief)).watch({ prefixes, minEpoch })).save();
+  const keys = ["k/7/3", ...Array.from({ length: 512 }, (_, n) => `absent/${n}`)];
+  const many = (await (await connect({ nodes: brief.urls }, brief)).watch({ keys, minEpoch })).save();
   await put("k/7/3", "evil", brief);
   const last = await put("k/7/3", "v", brief);
   const statement = async (least) => (await fetch(`${brief.urls[0]}/v1/statement?min_epoch=${least}`)).json();
@@ -178,4 +180,6 @@ test("catching up from beyond the window costs what changed, and shows every ver
   const update = await (await (await connect({ front }, brief)).resumeWatch(saved, { checkHistory: true })).catchUp();
   assert.deepEqual([described(update), update.netOnly], ["k/7/3:v k/7/3:evil", false]);
   assert.ok(seen.paths.every((path) => path === "watch" || path === "keys") && seen.bytes < saved.length / 2, `${seen.paths} took ${seen.bytes} bytes, and it holds ${saved.length}`);
+  assert.equal(described(await (await (await connect({ front }, brief)).resumeWatch(many)).catchUp()), "k/7/3:v k/7/3:evil");
+  assert.ok(seen.paths.every((path) => path === "watch" || path === "keys"), `more names than a request holds took ${seen.paths.length} requests`);
 });

@@ -281,6 +281,13 @@ func TestCatchingUpCostsWhatChangedAndNotTheTimeAway(t *testing.T) {
 	w, err := c.Client.Watch(t.Context(), client.WatchOptions{Prefixes: prefixes})
 	Check(t, err)
 	saved := w.State().Bytes()
+	keys := names("k/07/new")
+	for n := range 2 * httpwire.MaxSpans {
+		keys = append(keys, fmt.Appendf(nil, "absent/%d", n))
+	}
+	w, err = c.Client.Watch(t.Context(), client.WatchOptions{Keys: keys})
+	Check(t, err)
+	many := w.State()
 	putText(t, c, "k/07/03", "evil")
 	putText(t, c, "k/07/03", "v")
 	awaitForgotten(t, c, putText(t, c, "k/07/new", "new"))
@@ -305,5 +312,11 @@ func TestCatchingUpCostsWhatChangedAndNotTheTimeAway(t *testing.T) {
 	}
 	if asked, _ := front.take(); len(asked) != 1 || asked[httpwire.PathWatch] < 3 {
 		t.Errorf("three more epochs took the requests %v", asked)
+	}
+
+	update, err = front.client(t, c, client.Options{}).ResumeWatch(many, false).CatchUp(t.Context())
+	Check(t, err)
+	if asked, _ := front.take(); len(update.Changes) != 1 || asked[httpwire.PathRange]+asked[httpwire.PathChanges] > 0 {
+		t.Errorf("more names than a request holds got %q, with the requests %v", describeUpdate(update), asked)
 	}
 }
