@@ -22,11 +22,16 @@ import (
 // Package cache knows only states. Which state an epoch has, and its top opening, is decided here.
 
 // isCached reports whether key is the cache's to answer for at an epoch.
-func (s *Service) isCached(epoch uint64, key []byte) bool {
+func (s *Service) isCached(waits patience, epoch uint64, key []byte) bool {
 	if s.cfg.Cache.ShardOf(key) == nil {
 		return false
 	}
 	state, i := s.view.Load().spanOf(epoch, key) // The node may have held the key, in a shard that has since split.
+	if state == nil {
+		// Only the cut says which shard that was, as after a restart. The present members may all have come later.
+		cut, err := s.cachedCut(waits, epoch, key)
+		return err != nil || s.cfg.Replica(cut.Shard) == nil
+	}
 	return i < 0 || s.cfg.Replica(state.layout[i].shard) == nil
 }
 

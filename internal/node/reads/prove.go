@@ -101,7 +101,7 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 	low := false
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
-		if l.Err == nil && s.isCached(l.Epoch, l.Key) {
+		if l.Err == nil && s.isCached(b.waits, l.Epoch, l.Key) {
 			if l.Err = b.noteLow(nil, &low); l.Err == nil {
 				l.Err = s.lookInCache(b.waits, &w.cached, l.Epoch, l.Key)
 			}

@@ -101,7 +101,7 @@ func (r *reader) EachValue(records []page.Record, yield func(value []byte) bool)
 // with the shard that holds q.First(), or sooner. q.Limit is positive.
 func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, error) {
 	first := q.First()
-	if s.isCached(epoch, first) {
+	if s.isCached(anyWait, epoch, first) {
 		return s.cachedRange(dst, epoch, q)
 	}
 	src, err := s.source(epoch, first)
@@ -132,7 +132,7 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 // start, or sooner. The spans have passed proof.ValidateSpans.
 func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keysOnly bool) ([]byte, error) {
 	first := spans[0].Start
-	if s.isCached(epoch, first) {
+	if s.isCached(anyWait, epoch, first) {
 		return s.cachedDiff(dst, since, epoch, spans, keysOnly)
 	}
 	newer, err := s.source(epoch, first)

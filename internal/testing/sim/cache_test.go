@@ -167,6 +167,35 @@ func TestACacheAnswersForEpochsFromBeforeItCameAndAfter(t *testing.T) {
 	h.finish()
 }
 
+// Node 2 leaves the shard, and has the last copy of an old epoch (R16). The shard splits, and node 2 becomes a cache of the upper half.
+func TestARestartedFormerHolderProvesItsEpochsThoughItIsACacheOfTheKey(t *testing.T) {
+	l := oneShard
+	l.nodes, l.planner = 4, func(c *cluster) sealer.Planner {
+		return plannerFunc(func(s *ledger.State, h *health.Tracker) []ledger.Change {
+			if all := shardsOf(s); len(all) > 1 {
+				return []ledger.Change{{Kind: ledger.AddCache, Shard: all[1].Shard, Generation: all[1].Generation, Node: 2}}
+			} else if slices.Contains(all[0].Leaving, 2) && all[0].SplitTo == 0 {
+				return []ledger.Change{{Kind: ledger.ReserveSplit, Generation: all[0].Generation}}
+			}
+			return c.move(s, h)
+		})
+	}
+	c, key := scenario(t, l), keyName(keyCount-1)
+	old, former := c.epoch(), c.nodes[1]
+	c.put(key)
+	c.mover = former.ID
+	c.await("the cache", func() bool { return len(c.current) == 2 && slices.Contains(c.current[1].Caches, former.ID) })
+	for _, p := range []*process{c.nodes[0], c.nodes[2]} {
+		c.wipeNodes(p.ID)
+		c.everyReplicaServes()
+	}
+	former.stop()
+	former.resume()
+	c.everyReplicaServes()
+	c.serves(former, c.rangeAt(old, verify.Question{Start: key}))
+	c.serves(former, c.keyAt(old, key))
+}
+
 func TestMembersSendEachPageOnceHoweverManyCachesReadIt(t *testing.T) {
 	for _, caches := range []int{1, 4, 24} {
 		t.Run(fmt.Sprint(caches), func(t *testing.T) {
