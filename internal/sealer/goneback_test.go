@@ -425,7 +425,11 @@ func TestRandomOldDisksGiveNoEpochTwoRoots(t *testing.T) {
 			}
 			copies, registers = append(copies, w.copyDisks()), append(registers, w.nodes[0].register)
 			if w.run(w.UpTo(5 * interval)); w.Chance(50) && !slices.ContainsFunc(w.nodes[1:nodes], func(n *standIn) bool { return n.down }) {
-				w.admit().start()
+				// Those that have joined may be keepers by now, and down.
+				keepers := w.leader().State().Committee
+				if keepers.Has(keepers.Meeting, func(p wire.Peer) bool { return !w.nodes[p.Number()-1].down }) {
+					w.admit().start()
+				}
 			}
 		}
 		away := slices.DeleteFunc(slices.Clone(w.nodes), func(n *standIn) bool { return !n.down })
