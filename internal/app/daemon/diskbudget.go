@@ -18,8 +18,8 @@ const MinDiskBytes = 256 << 20
 // A folder is measured again after minMeasureRest, and restPerFile for each of its files.
 const minMeasureRest, restPerFile = 200 * time.Millisecond, 500 * time.Microsecond
 
-// blockBytes is the unit in which the kernel counts a file's room.
-const blockBytes = 512
+// blockBytes is the unit in which the kernel counts a file's room, and fileBlockBytes that in which a file usually grows.
+const blockBytes, fileBlockBytes = 512, 4096
 
 // uncountedBytes of a budget are left for folders, and for the ends of files' last blocks.
 const uncountedBytes = 2 << 20
@@ -82,6 +82,15 @@ func (d *budgetedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func (d *budgetedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := d.FS.Create(name, category)
+	return d.wrap(name, f, err)
+}
+
+func (d *budgetedDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, category, options...)
+	return d.wrap(name, f, err)
+}
+
+func (d *budgetedDisk) wrap(name string, f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -94,17 +103,32 @@ type budgetedFile struct {
 	name string
 }
 
-// Write fails as on a full disk. A node stops taking batches well before that, but it may have accepted more than there is room for.
 func (f budgetedFile) Write(p []byte) (int, error) {
+	return f.grow(int64(len(p)), func() (int, error) { return f.File.Write(p) })
+}
+
+// WriteAt counts only the blocks that it adds, so what is rewritten in place is never refused.
+func (f budgetedFile) WriteAt(p []byte, offset int64) (int, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	blocks := func(bytes int64) int64 { return (bytes + fileBlockBytes - 1) / fileBlockBytes }
+	added := max(0, blocks(offset+int64(len(p)))-blocks(info.Size()))
+	return f.grow(added*fileBlockBytes, func() (int, error) { return f.File.WriteAt(p, offset) })
+}
+
+// grow fails as on a full disk. A node stops taking batches well before that, but it may have accepted more than there is room for.
+func (f budgetedFile) grow(bytes int64, write func() (int, error)) (int, error) {
 	d := f.disk
-	d.begunBytes.Add(int64(len(p)))
-	defer d.endedBytes.Add(int64(len(p)))
-	if d.usedBytes() > d.budgetBytes && d.binding.Load() {
+	d.begunBytes.Add(bytes)
+	defer d.endedBytes.Add(bytes)
+	if bytes > 0 && d.usedBytes() > d.budgetBytes && d.binding.Load() {
 		if d.measure(); d.usedBytes() > d.budgetBytes {
 			return 0, &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
 		}
 	}
-	return f.File.Write(p)
+	return write()
 }
 
 // bytesUnder returns the room that a folder takes. With follow, its entries may be links to folders on other volumes.

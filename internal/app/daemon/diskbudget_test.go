@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"bytes"
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,5 +36,34 @@ func TestWritesBeyondABudgetFailUnlessTheFolderBeganAboveIt(t *testing.T) {
 	}
 	if err := write(withBudget(vfs.Default, dir, 2*mebibyte), "third", mebibyte); err != nil {
 		t.Fatalf("above the budget from the start: %v", err)
+	}
+}
+
+func TestAReopenedFileGrowsOnlyWithinTheBudget(t *testing.T) {
+	const mebibyte = 1 << 20
+	dir := t.TempDir()
+	disk := withBudget(vfs.Default, dir, uncountedBytes+5*mebibyte)
+	writeAt := func(offset int64) error {
+		f, err := disk.OpenReadWrite(filepath.Join(dir, "file"), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		data := make([]byte, 3*mebibyte)
+		rand.Read(data)
+		_, err = f.WriteAt(data, offset)
+		return errors.Join(err, f.Sync(), f.Close())
+	}
+	if err := writeAt(0); err != nil {
+		t.Fatal(err)
+	}
+	if err := writeAt(3 * mebibyte); !durable.IsFull(err) {
+		t.Fatalf("beyond the budget: %v", err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "other"), bytes.Repeat([]byte(rand.Text()), mebibyte/4), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	disk.(*budgetedDisk).measure()
+	if err := writeAt(0); err != nil {
+		t.Fatalf("in place, with the budget used up: %v", err)
 	}
 }
