@@ -3,6 +3,7 @@ package archivist
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -362,5 +363,35 @@ func TestTheDiskBudgetOverridesTheRetention(t *testing.T) {
 	m.proves(oldest, w.epoch())
 	if gaps := w.listed().Gaps(m.reported()); len(gaps) > 0 || m.prove(oldest-1) == nil {
 		t.Errorf("got the gaps %v, or a proof of an epoch that was given up", gaps)
+	}
+}
+
+func TestAnEpochTakesOneRequestOfEachNode(t *testing.T) {
+	t.Parallel()
+	const epochs = 10
+	w, m := archived(t, 3)
+	var mu sync.Mutex
+	asked := map[string]int{}
+	w.setTamper(func(from wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if deltas, ok := reply.(*wire.Deltas); ok {
+			asked["deltas"] += len(slices.DeleteFunc(slices.Clone(deltas.All), func(d wire.Delta) bool { return len(d.Written) == 0 }))
+			asked["requests"]++
+		} else if _, ok := request.(*wire.RecordsRequest); ok && !from.IsArchive() {
+			asked["records"]++ // A delta passes here too.
+		}
+		return reply, nil
+	})
+	m.halt()
+	for i := range epochs {
+		w.seal(readstest.Put("a", fmt.Sprint(i)), readstest.Put("h", fmt.Sprint(i)), readstest.Put("o", fmt.Sprint(i)), readstest.Put("u", fmt.Sprint(i)))
+	}
+	m.start().keeps(0, w.epoch())
+	m.proves(0, w.epoch())
+	mu.Lock()
+	defer mu.Unlock()
+	if asked["deltas"] != epochs*len(w.shards()) || asked["records"] != asked["deltas"] || asked["requests"] > epochs*len(w.Nodes) {
+		t.Errorf("got %v for %d epochs of %d shards on %d nodes", asked, epochs, len(w.shards()), len(w.Nodes))
 	}
 }

@@ -69,6 +69,8 @@ type change struct {
 	older     *volume.List
 	wasLacked bool
 
+	// delta, unless nil, came from the lister together with those of other shards.
+	delta          *wire.Delta
 	list           *volume.List // nil until it has passed its check
 	lister         wire.Peer
 	begun, checked bool // the volume has some of its rows, or the right ones
@@ -244,16 +246,17 @@ func (a *Archive) holdersOf(shard *wire.SealedShard, epoch uint64, keys wire.Key
 // fetchAll tries each change, and gives it its err. It returns only an error that is this archive's own.
 func (p *puller) fetchAll(ctx context.Context, changes []*change) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(int(min(max(2, p.cfg.MemoryBytes/16*pullsShare/shardBytes), maxShardsAtOnce)))
-	for _, c := range changes {
+	atOnce := int(min(max(2, p.cfg.MemoryBytes/16*pullsShare/shardBytes), maxShardsAtOnce))
+	group.SetLimit(atOnce)
+	p.withDeltas(ctx, changes, atOnce, func(c *change) {
 		group.Go(func() error {
-			c.err = p.fetch(ctx, c)
+			c.err, c.delta = p.fetch(ctx, c), nil
 			if _, isPeers := errors.AsType[unsupplied](c.err); c.err != nil && !isPeers && !errors.Is(c.err, errLater) && !errors.Is(c.err, errArrears) {
 				return fmt.Errorf("shard %d: %w", c.Shard, c.err)
 			}
 			return nil
 		})
-	}
+	})
 	return group.Wait()
 }
 
@@ -312,6 +315,9 @@ func (p *puller) fetchList(c *change) (err error) {
 		if c.slice, err = p.cfg.Keys.Slice(c.Shard); err != nil {
 			return own(err)
 		}
+	}
+	if p.takeEdits(c) {
+		return nil
 	}
 	err = p.firstOf(c.sources, func(peer wire.Peer) (err error) {
 		c.lister = peer

@@ -55,6 +55,12 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 
 // fetchHints stores the keys that were written in some pages, and returns the pages that are still wrong.
 func (p *puller) fetchHints(ctx context.Context, c *change, wrong []int) ([]int, error) {
+	if taken, err := p.takeHints(c, wrong); taken {
+		if err == nil {
+			wrong, err = p.writer.Check(c.list, c.older, wrong)
+		}
+		return wrong, own(err)
+	}
 	store := func(_ wire.KeyRange, written []wire.Written) error { return p.writer.Write(written) }
 	err := p.gather(ctx, c, true, wrong, store, func(last wire.Peer) (_ []int, err error) {
 		// Damaged archives may each have lost another write to a page. Then none has it whole, but one has this write.
@@ -150,10 +156,7 @@ func (p *puller) records(ctx context.Context, peer wire.Peer, c *change, t *tran
 				return own(err)
 			}
 		}
-		for _, w := range reply.Written {
-			p.pulledBytes.Add(uint64(len(w.Key) + len(w.Value)))
-		}
-		if len(reply.Next) == 0 {
+		if p.countPulled(reply.Written); len(reply.Next) == 0 {
 			t.left = t.left[len(request.Ranges):]
 		} else {
 			t.left = t.left[slices.IndexFunc(t.left, func(r wire.KeyRange) bool { return r.Has(reply.Next) }):]
@@ -161,6 +164,12 @@ func (p *puller) records(ctx context.Context, peer wire.Peer, c *change, t *tran
 		}
 	}
 	return nil
+}
+
+func (p *puller) countPulled(written []wire.Written) {
+	for _, w := range written {
+		p.pulledBytes.Add(uint64(len(w.Key) + len(w.Value)))
+	}
 }
 
 // divide returns the ranges that a reply covers, and the records of each. It reports whether the reply is well formed.

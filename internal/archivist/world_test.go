@@ -306,10 +306,37 @@ func (w *world) call(from, to wire.Peer, request wire.Message) (wire.Message, er
 	w.mu.Lock()
 	tamper := w.tamper
 	w.mu.Unlock()
+	if deltas, ok := reply.(*wire.Deltas); ok && tamper != nil {
+		for i := range deltas.All {
+			deltas.All[i] = tamperWithDelta(tamper, to, request.(*wire.DeltasRequest).Pulls[i], deltas.All[i])
+		}
+	}
 	if tamper != nil {
 		return tamper(to, request, reply)
 	}
 	return reply, nil
+}
+
+// tamperWithDelta does to a delta what would be done to the two replies that it stands for.
+func tamperWithDelta(tamper func(wire.Peer, wire.Message, wire.Message) (wire.Message, error), node wire.Peer, pull wire.Pull, d wire.Delta) (none wire.Delta) {
+	asked := &wire.RecordsRequest{Pull: pull}
+	for _, e := range d.Edits {
+		if !e.Digest.IsZero() {
+			asked.Ranges = append(asked.Ranges, wire.KeyRange{Lo: slices.Clone(e.Lo), Hi: slices.Concat(e.Lo, []byte{0xff})})
+		}
+	}
+	if len(asked.Ranges) == 0 {
+		return d
+	}
+	edits, err := wire.As[*wire.PageEdits](tamper(node, &wire.PagesRequest{Pull: pull}, &wire.PageEdits{Pages: d.Edits}))
+	if err != nil {
+		return none
+	}
+	records, err := wire.As[*wire.Records](tamper(node, asked, &wire.Records{Written: d.Written}))
+	if err != nil {
+		return none
+	}
+	return wire.Delta{Edits: edits.Pages, Written: records.Written}
 }
 
 var errDown = errors.New("it is down")

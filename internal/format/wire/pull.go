@@ -10,7 +10,7 @@ import (
 // This file holds the requests with which an archive pulls an epoch. It trusts none of the replies.
 
 func init() {
-	register(205, &CutsRequest{}, &Cuts{}, &PagesRequest{}, &PageEdits{}, &RecordsRequest{}, &Records{})
+	register(205, &CutsRequest{}, &Cuts{}, &PagesRequest{}, &PageEdits{}, &RecordsRequest{}, &Records{}, &DeltasRequest{}, &Deltas{})
 }
 
 const (
@@ -18,6 +18,10 @@ const (
 	PullBytes = 1 << 20
 	// MaxPulledRanges bounds RecordsRequest.Ranges.
 	MaxPulledRanges = 256
+	// MaxPulledDeltas bounds DeltasRequest.Pulls.
+	MaxPulledDeltas = 32
+	// A page's entry takes about entryBytes of a reply beside its first key, and a record recordBytes beside its key and value.
+	entryBytes, recordBytes = 40, 16
 )
 
 // A CutsRequest asks a sealer or an archive for the shards that overlapped Keys at an epoch.
@@ -95,11 +99,7 @@ type PageList interface {
 
 // EditsOf returns the answer to a PagesRequest. edits is what differs from the base, if known is set.
 func EditsOf(list PageList, skip uint32, edits []PageInfo, known bool) *PageEdits {
-	const entryBytes = 40
-	size := 0
-	for _, p := range edits {
-		size += entryBytes + len(p.Lo)
-	}
+	size := new(Delta{Edits: edits}).Bytes()
 	if known && size < PullBytes {
 		return &PageEdits{Pages: edits}
 	}
@@ -161,8 +161,7 @@ type Records struct {
 
 // Add copies one more record in, and reports whether there was room for it. If not, it is the Next.
 func (r *Records) Add(key, value []byte, deleted bool) bool {
-	const overheadBytes = 16
-	if len(r.held)+overheadBytes*len(r.Written) >= PullBytes {
+	if len(r.held)+recordBytes*len(r.Written) >= PullBytes {
 		r.Next = append([]byte(nil), key...)
 		return false
 	}
@@ -177,3 +176,50 @@ func (r *Records) Walk(c *codec.C) {
 	codec.List(c, &r.Written)
 	c.Bytes(&r.Next)
 }
+
+// A DeltasRequest asks a node what several cuts have changed since their bases. It saves a PagesRequest and a RecordsRequest for each.
+type DeltasRequest struct {
+	Pulls []Pull
+}
+
+// Walk implements codec.Walker.
+func (r *DeltasRequest) Walk(c *codec.C) {
+	if codec.List(c, &r.Pulls); len(r.Pulls) > MaxPulledDeltas {
+		c.Fail("too many pulls")
+	}
+}
+
+// A Delta has the entries that differ from the base's, and the keys that were written in those pages.
+// It is empty if the node cannot give that at once, or it is large.
+type Delta struct {
+	Edits   []PageInfo
+	Written []Written
+	// Soon says that the node has yet to store the cut.
+	Soon bool
+}
+
+// Walk implements codec.Walker.
+func (d *Delta) Walk(c *codec.C) {
+	codec.List(c, &d.Edits)
+	codec.List(c, &d.Written)
+	c.Bool(&d.Soon)
+}
+
+// Bytes returns about how much of a reply d takes.
+func (d *Delta) Bytes() (size int) {
+	for i := range d.Edits {
+		size += entryBytes + len(d.Edits[i].Lo)
+	}
+	for _, w := range d.Written {
+		size += recordBytes + len(w.Key) + len(w.Value)
+	}
+	return size
+}
+
+// Deltas answers the first few pulls of a DeltasRequest.
+type Deltas struct {
+	All []Delta
+}
+
+// Walk implements codec.Walker.
+func (d *Deltas) Walk(c *codec.C) { codec.List(c, &d.All) }

@@ -12,9 +12,11 @@ import (
 // This file gives archives the cuts that they pull. It makes no opening and
 // vouches for nothing, since the archive checks all against the root (R18).
 
-// Pull answers a *wire.PagesRequest or a *wire.RecordsRequest.
+// Pull answers a *wire.DeltasRequest, a *wire.PagesRequest or a *wire.RecordsRequest.
 func (s *Service) Pull(request wire.Message) (reply wire.Message, err error) {
 	switch r := request.(type) {
+	case *wire.DeltasRequest:
+		reply = s.pullDeltas(r)
 	case *wire.PagesRequest:
 		reply, err = s.pullPages(r)
 	case *wire.RecordsRequest:
@@ -65,6 +67,43 @@ func (s *Service) unlessComing(v *view, shard uint32, seq uint64, err error) err
 		return store.ErrNotYet
 	}
 	return err
+}
+
+func (s *Service) pullDeltas(r *wire.DeltasRequest) *wire.Deltas {
+	reply := new(wire.Deltas)
+	for i, sizeBytes := 0, 0; i < len(r.Pulls) && sizeBytes < wire.PullBytes; i++ {
+		delta, err := s.pullDelta(&r.Pulls[i])
+		delta.Soon = errors.Is(err, store.ErrNotYet) // The archive learns of any other error when it asks for that cut alone.
+		reply.All, sizeBytes = append(reply.All, delta), sizeBytes+delta.Bytes()
+	}
+	return reply
+}
+
+func (s *Service) pullDelta(p *wire.Pull) (none wire.Delta, _ error) {
+	version, err := s.pulled(p.Shard, p.Cut)
+	if err != nil || p.Base == nil {
+		return none, err
+	}
+	base, err := s.pulled(p.Shard, *p.Base)
+	if err != nil {
+		return none, err
+	}
+	delta, dir := wire.Delta{Edits: version.EditsSince(base)}, version.Dir()
+	if delta.Bytes() >= wire.PullBytes {
+		return none, nil
+	}
+	var ranges []wire.KeyRange
+	for _, e := range delta.Edits {
+		if !e.Digest.IsZero() {
+			ranges = append(ranges, wire.KeyRange{Lo: e.Lo, Hi: dir.Fence(dir.Find(e.Lo) + 1)})
+		}
+	}
+	var records wire.Records
+	err = s.cfg.Store.EachWritten(version, p.Base.Seq, ranges, func(c store.Change) bool { return records.Add(c.Key, c.Value, c.Deleted) })
+	if delta.Written = records.Written; err != nil || records.Next != nil {
+		return none, err
+	}
+	return delta, nil
 }
 
 func (s *Service) pullPages(r *wire.PagesRequest) (wire.Message, error) {
