@@ -150,7 +150,7 @@ func verifyExportCommand(a *app) *cobra.Command {
 			"exactly its shard's. This needs no node, and nothing of the config but the registry key.\n" +
 			"A damaged part exits with 5, and a missing one with 1.\n\n" +
 			"Given the bucket or the folder to which archives back up, it replays their newest epoch in $TMPDIR, which\n" +
-			"needs room for all records, and checks that. It also reads the charter and the opening key.\n\n" + bucketHelp,
+			"needs room for all records, and checks that. It also makes every check of the backup that 'init --from' does.\n\n" + bucketHelp,
 		Args: cobra.MatchAll(cobra.ExactArgs(1), checkPlaceArgument),
 	}
 	share := addShareFlag(cmd)
@@ -197,6 +197,11 @@ func verifyExportCommand(a *app) *cobra.Command {
 			return err
 		}
 		if e.IsArchived() {
+			if err := e.CheckRecovery(cmd.Context(), v.Key(), how.Epoch); errors.Is(err, backup.ErrNoRecoveryKeys) || errors.Is(err, backup.ErrDeclaredLost) {
+				a.warn("'init --from' would refuse this: %v", err)
+			} else if err != nil {
+				faults = append(faults, fmt.Errorf("'init --from' would refuse this: %w", err))
+			}
 			return a.showArchived(cmd.Context(), e, report, faults)
 		}
 		return a.showExport(e, *share, report)

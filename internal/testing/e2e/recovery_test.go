@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/bucket/buckettest"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
@@ -687,6 +688,14 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	Check(t, store.Delete(t.Context(), fmt.Sprintf("%x/handovers/0", id[:8])))
 	d.run(d.restoreArgs("third", "k2")...).want(t, 1, "no longer shows how")
 	Check(t, store.Put(t.Context(), path, bytes.NewReader(charter)))
+	// A rehearsal refuses what a restore does.
+	roots := objects.RootsPrefix(id)
+	block := must(store.List(t.Context(), roots))[0].Name
+	stray := fmt.Sprintf("%s/%016d-%016d%s", roots, 9*verify.LogEpochs, 9*verify.LogEpochs, block[strings.LastIndex(block, "-"):])
+	Check(t, store.Put(t.Context(), stray, strings.NewReader("roots")))
+	d.run(d.restoreArgs("third", "k2")...).want(t, 1, "no charter of it")
+	d.run("verify-export", d.url, "--config", d.kept(registry.ReaderFile)).want(t, 1, "no charter of it")
+	Check(t, store.Delete(t.Context(), stray))
 	third := d.restore("third", "k2")
 	if third.Log != 4 || third.Base < last {
 		t.Fatalf("got %+v, want root log 4 from epoch %d or later", third, last)

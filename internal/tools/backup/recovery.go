@@ -43,6 +43,12 @@ type Recovery struct {
 	openedAt time.Time
 }
 
+// These errors say that a backup is not for a hand-over, however sound it is.
+var (
+	ErrNoRecoveryKeys = errors.New("the registry has appointed no recovery keys, so it cannot go on under its key; 'shardroot restore' loads the backup into a new one")
+	ErrDeclaredLost   = errors.New("an earlier restore has declared that epoch lost")
+)
+
 // OpenRecovery reads the newest charter in a place, which must have appointed recovery keys.
 func OpenRecovery(ctx context.Context, pinned *verify.RegistryKey, dir string) (r *Recovery, err error) {
 	r = &Recovery{dir: dir}
@@ -62,7 +68,7 @@ func OpenRecovery(ctx context.Context, pinned *verify.RegistryKey, dir string) (
 		return nil, errors.New("the config knows of a change of sealers or of recovery keys that the backup lacks, and readers who know " +
 			"of it would refuse the hand-over: name a later backup, or an older config if those readers can be given the new one")
 	case len(c.RecoveryKeys) == 0:
-		return nil, errors.New("the registry has appointed no recovery keys, so it cannot go on under its key; 'shardroot restore' loads the backup into a new one")
+		return nil, ErrNoRecoveryKeys
 	}
 	r.Key, r.Charter, r.signed, r.Appointment = c.key, c.Charter, c.signed, c.signed.Appointed()
 	if r.reach, err = r.stock.reach(ctx); err != nil {
@@ -179,13 +185,29 @@ func (r *Recovery) FetchSlice(ctx context.Context) setup.Fetch {
 // Replay finds the base, and proves that the objects give its root.
 func (r *Recovery) Replay(ctx context.Context, how Archived) error {
 	if how.Epoch != nil && r.Key.IsLost(*how.Epoch) {
-		return fmt.Errorf("an earlier restore has declared epoch %d lost", *how.Epoch)
+		return ErrDeclaredLost
 	}
 	e := &Export{Dir: r.dir, verifier: verify.NewVerifier(r.Key), place: r.place}
 	if err := e.replayStock(ctx, r.stock, how); err != nil {
 		return err
 	}
-	switch r.Base = e; {
+	r.Base = e
+	return r.checkBase(e, how)
+}
+
+// CheckRecovery makes the checks that OpenRecovery and Replay would, for archives' objects that OpenAny has replayed.
+func (e *Export) CheckRecovery(ctx context.Context, pinned *verify.RegistryKey, epoch *uint64) error {
+	r, err := OpenRecovery(ctx, pinned, e.Dir)
+	if err != nil {
+		return err
+	} else if r.Key.IsLost(e.Signed.Epoch) {
+		return ErrDeclaredLost
+	}
+	return r.checkBase(e, Archived{Epoch: epoch, Warn: func(error) {}})
+}
+
+func (r *Recovery) checkBase(e *Export, how Archived) error {
+	switch {
 	case e.Signed.Checkpoint.Size != e.Signed.Epoch+1:
 		return damaged(fmt.Errorf("the backup has the root of epoch %d under a later checkpoint", e.Signed.Epoch))
 	case len(e.Signed.Successions) > len(r.Key.Successions()):
