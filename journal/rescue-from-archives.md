@@ -19,6 +19,16 @@ The node asks for the newest epoch that the archive has reported, and only last 
 
 The planner gave no learner to a shard without a live holder. It now counts an archive that has an epoch since the cut as a source. The rest is the path of a last copy: two learners are seated, and then they choose a primary.
 
+## Pins
+
+At first only the newest cut came back, and [the pinned ones stayed lost](bugs/rescued-shard-lacks-its-pins.md). A pinned cut already has a wait that doubles, so it goes to the archives once that has reached a second.
+The node asks for the last epoch that an archive has between the cut's seal and the pin, where the shard has the number and the range of then, whatever has split or merged since. It then tries the archive's first epoch after the pin, since a quiet shard's cut outlasts its pin.
+
+| Option | Outcome |
+|---|---|
+| Have archives keep pinned epochs beyond their retention | Not built. One epoch keeps its whole volume, and a purge could no longer empty an archive |
+| Ask the archives for the window's scarce epochs too | Not built. They prove those themselves until long after the window has passed |
+
 ## Request ids
 
 | Option | Outcome |

@@ -1,12 +1,13 @@
-# A shard comes back from an archive without its pinned epochs
-State: open
+# A shard came back from an archive without its pinned epochs
+State: fixed
 Kind: broken promise
 Found by: a tester (a model), in [a recorded run](../unexplained-failures.md#what-else-was-tried)
-Test: `TestKnownAShardComesBackFromAnArchiveWithItsPins`
+Test: `TestShardsComeBackFromAnArchiveWithTheirPins`, `TestAShardWhoseMachinesAreGoneMovesToOthersFromAnArchive`
 
-**How it shows.** An epoch is pinned, and a shard then changes and loses all three disks. Its newest cut comes back from an archive, but its pinned cut does not, though the archive has that too.
-So the pinned epoch is proven only while that archive is up, and is lost when it expires there. R16 says that each member copies the pinned cuts that it lacks. No answer is wrong, and losing three disks is more than a shard is built to survive without an archive.
+**How it showed.** An epoch was pinned, and a shard then changed and lost all three disks. Its newest cut came back from an archive, but its pinned cut did not, though the archive had that too.
+So the pinned epoch was proven only while that archive was up, and was lost when it expired there.
 
-**Cause.** Only the repair of the newest cut turns to the archives. `copyPin` in `node/recovery` asks the shard's holders alone, and an archive's retention takes no notice of pins.
+**Cause.** Only the repair of the newest cut turned to the archives. `copyPin` in `node/recovery` asked the shard's holders alone.
 
-**What a fix needs.** `copyPin` could turn to `archivist/rescue` as a repair does. That keeps one wait for each shard, and would need one for each cut. It would have to ask for the pinned epoch itself, since later ones have other cuts.
+**Fix.** A pinned cut that the holders have failed to give for about two seconds is [asked of the archives](../rescue-from-archives.md#pins), however it was lost.
+A pin that is older than the archives' retention has only the nodes' three copies.

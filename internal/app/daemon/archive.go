@@ -102,9 +102,18 @@ func (m archiveMachine) Answer(from wire.Peer, request wire.Message) (wire.Messa
 	return m.archive.Answer(request)
 }
 
-// lastResort returns where a node turns for a shard that no holder gives: an export that it was given, and the archives.
-func (p *process) lastResort(spares *backup.Spares) func(*wire.ShardState, func(repair.Call) error) bool {
-	archives := &rescue.Archives{
+// A lastResort is where a node turns for a cut that no holder gives: an export that it was given, and the archives.
+type lastResort struct {
+	spares *backup.Spares
+	*rescue.Archives
+}
+
+func (l lastResort) Repair(state *wire.ShardState, run func(repair.Call) error) bool {
+	return l.spares.Repair(state, run) || l.Archives.Repair(state, run)
+}
+
+func (p *process) lastResort(spares *backup.Spares) lastResort {
+	return lastResort{spares, &rescue.Archives{
 		Learn: p.env.Learn, Call: p.env.Call, Now: time.Now, Log: p.Log,
 		List: func() (*wire.Archives, error) {
 			if service := p.gate.reads.Load(); service != nil {
@@ -112,10 +121,7 @@ func (p *process) lastResort(spares *backup.Spares) func(*wire.ShardState, func(
 			}
 			return nil, errStarting
 		},
-	}
-	return func(state *wire.ShardState, run func(repair.Call) error) bool {
-		return spares.Repair(state, run) || archives.Repair(state, run)
-	}
+	}}
 }
 
 // answerArchive gives a node's answer to an archive, which reaches only its read path.

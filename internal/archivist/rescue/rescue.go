@@ -1,4 +1,4 @@
-// Package rescue lets a node repair a shard from an archive, when no holder gives its sealed cut.
+// Package rescue lets a node repair a shard from an archive, when no holder gives its newest cut, or a pinned one.
 //
 // An archive stands in for a peer, and is trusted no more than one (R11). So it can bring back only the state
 // that is sealed. It has no request ids: the shard answers unknown to a retry of a write from before the loss.
@@ -51,7 +51,7 @@ func (a *Archives) Repair(state *wire.ShardState, run func(repair.Call) error) b
 	d, err := a.List()
 	if err == nil && len(d.All) > 0 {
 		var from wire.Peer
-		if from, err = a.try(d, state, run); err == nil {
+		if from, err = a.try(d, state, run, func(r *wire.ArchiveReport) []uint64 { return epochsToTry(r, state.CutEpoch) }); err == nil {
 			a.Log.Info("brought a shard back from an archive", "shard", state.Shard, "archive", from.String())
 			return true
 		}
@@ -59,6 +59,19 @@ func (a *Archives) Repair(state *wire.ShardState, run func(repair.Call) error) b
 	}
 	a.failed(state)
 	return false
+}
+
+// RepairPinned is Repair for the cut that a shard had at a pinned epoch. The caller does the waiting.
+func (a *Archives) RepairPinned(state *wire.ShardState, pin uint64, run func(repair.Call) error) error {
+	d, err := a.List()
+	if err != nil {
+		return err
+	}
+	from, err := a.try(d, state, run, func(r *wire.ArchiveReport) []uint64 { return epochsForPin(r, state.CutEpoch, pin) })
+	if err == nil {
+		a.Log.Info("brought a shard's pinned cut back from an archive", "shard", state.Shard, "pin", pin, "archive", from.String())
+	}
+	return err
 }
 
 func (a *Archives) isDue(state *wire.ShardState) bool {
@@ -84,7 +97,7 @@ func (a *Archives) failed(state *wire.ShardState) {
 }
 
 // try returns the archive that gave the cut. The shards of a lost rack start with different ones.
-func (a *Archives) try(d *wire.Archives, state *wire.ShardState, run func(repair.Call) error) (wire.Peer, error) {
+func (a *Archives) try(d *wire.Archives, state *wire.ShardState, run func(repair.Call) error, epochsAt func(*wire.ArchiveReport) []uint64) (wire.Peer, error) {
 	var failures error
 	for i := range d.All {
 		archive := &d.All[(int(state.Shard)+i)%len(d.All)]
@@ -92,7 +105,7 @@ func (a *Archives) try(d *wire.Archives, state *wire.ShardState, run func(repair
 			continue
 		}
 		a.Learn([]wire.PeerInfo{archive.PeerInfo})
-		for _, epoch := range epochsToTry(&archive.ArchiveReport, state.CutEpoch) {
+		for _, epoch := range epochsAt(&archive.ArchiveReport) {
 			source := &source{state: state, epoch: epoch, call: func(m wire.Message) (wire.Message, error) { return a.Call(archive.ID, m) }}
 			err := run(source.answer)
 			if err == nil {
@@ -105,7 +118,7 @@ func (a *Archives) try(d *wire.Archives, state *wire.ShardState, run func(repair
 		}
 	}
 	if failures == nil {
-		failures = errors.New("no archive keeps its keys")
+		failures = errors.New("no archive keeps its keys at such an epoch")
 	}
 	return 0, failures
 }
@@ -113,16 +126,30 @@ func (a *Archives) try(d *wire.Archives, state *wire.ShardState, run func(repair
 // epochsToTry returns epochs at which an archive may have a cut that has stood since it was sealed. The
 // archive may have joined later, have let that epoch expire, or have gone on without the shard. Its report may be old.
 func epochsToTry(r *wire.ArchiveReport, sealed uint64) (epochs []uint64) {
-	since := wire.Epochs{First: sealed, End: wire.NoEpoch}
+	if epochs = lastKept(r, wire.Epochs{First: sealed, End: wire.NoEpoch}); !slices.Contains(epochs, sealed) {
+		epochs = append(epochs, sealed)
+	}
+	return epochs
+}
+
+// epochsForPin is that for a cut which has stood until a pin. Nothing says when it ended, so an
+// archive that has none of those epochs may still have it at its first one after them.
+func epochsForPin(r *wire.ArchiveReport, sealed, pin uint64) []uint64 {
+	epochs := lastKept(r, wire.Epochs{First: sealed, End: pin + 1})
+	if later := r.Kept.Within(wire.Epochs{First: pin + 1, End: wire.NoEpoch}); len(later) > 0 {
+		epochs = append(epochs, later[0].First)
+	}
+	return epochs
+}
+
+// lastKept returns the last epoch of a few runs that an archive has among some epochs, the surest first.
+func lastKept(r *wire.ArchiveReport, among wire.Epochs) (epochs []uint64) {
 	for _, set := range []wire.EpochSet{r.Complete(), r.Kept} {
-		for _, run := range slices.Backward(set.Within(since)) {
+		for _, run := range slices.Backward(set.Within(among)) {
 			if !slices.Contains(epochs, run.End-1) {
 				epochs = append(epochs, run.End-1)
 			}
 		}
 	}
-	if epochs = epochs[:min(len(epochs), maxEpochsTried-1)]; !slices.Contains(epochs, sealed) {
-		epochs = append(epochs, sealed)
-	}
-	return epochs
+	return epochs[:min(len(epochs), maxEpochsTried-1)]
 }

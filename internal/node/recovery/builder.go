@@ -24,14 +24,21 @@ type Builder struct {
 	Asides *repair.Asides
 	// CopyBytes bounds the whole pages that are on their way.
 	CopyBytes int64
-	// LastResort, unless nil, is asked for a shard that no peer supplied.
-	// It calls run with any source that it has, and reports whether that succeeded.
-	LastResort func(shard *wire.ShardState, run func(repair.Call) error) bool
+	// LastResort may be nil.
+	LastResort LastResort
 	// OldestKeptID returns from which epoch on a table of request ids keeps them in memory.
 	OldestKeptID func(epoch uint64) uint64
 	// SkippedIDs stores the ids after an epoch that the disk lacks, and returns the note of a repair.
 	// It is given the replica's OwnNotes, and asks whether it has time for more.
 	SkippedIDs func(shard *wire.ShardState, after uint64, own [][]byte, sources []Source, patient func() bool) []byte
+}
+
+// A LastResort is asked, in a job, for a cut that no peer supplied. It calls run with any source that it has.
+type LastResort interface {
+	// Repair is for a shard's newest cut, and reports whether run succeeded.
+	Repair(cut *wire.ShardState, run func(repair.Call) error) bool
+	// RepairPinned is for the cut that it had at a pinned epoch.
+	RepairPinned(cut *wire.ShardState, pin uint64, run func(repair.Call) error) error
 }
 
 // A Source is a node to repair from.
@@ -63,6 +70,8 @@ type attempt struct {
 	sources []Source
 	// pin, unless nil, is a pinned cut to copy before the newest.
 	pin *wire.ShardState
+	// pinnedAt, unless nil, is an epoch of the cut, for which the LastResort may be asked.
+	pinnedAt *uint64
 	// mayGoOn, unless nil, ends the copy of a pinned cut once it is false.
 	mayGoOn     *atomic.Bool
 	reservation Reservation
@@ -211,7 +220,7 @@ func (b *Builder) repair(a *attempt) error {
 		errs, early = fmt.Errorf("%w; %v: %w", errs, source.ID, err), early || repair.TooEarly(err)
 	}
 	target.Supply = nil
-	if b.Asides.Offer(state.Shard, state.Cut.Seq, run) || b.LastResort != nil && b.LastResort(state, run) {
+	if b.Asides.Offer(state.Shard, state.Cut.Seq, run) || b.LastResort != nil && b.LastResort.Repair(state, run) {
 		return nil
 	}
 	if a.refill {
@@ -307,6 +316,12 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 	}
 	if past && b.Store.Has(cut.Shard, cut.Cut.Seq) && a.mayGoOn.Load() && !errors.Is(errs, ErrOversized) &&
 		a.unreplayed.MendPast(b.Store, target, b.checker(a, cut), b.everySource(a)) == nil {
+		return nil
+	}
+	if a.pinnedAt != nil && b.LastResort != nil && !errors.Is(errs, ErrOversized) {
+		if err := b.LastResort.RepairPinned(cut, *a.pinnedAt, run); err != nil {
+			return fmt.Errorf("%w; %w", errs, err)
+		}
 		return nil
 	}
 	return errs

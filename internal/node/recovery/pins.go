@@ -14,7 +14,7 @@ import (
 
 // This file gives each pinned epoch as many copies as the newest cut has (R16). The node asks the
 // sealers which cut each of its shards had then, checks those that it has, and copies those that
-// it lacks from its peers. That goes on beside the shard's work, which never waits for it.
+// it lacks from its peers, or else from an archive. That goes on beside the shard's work, which never waits for it.
 //
 // A shard keeps its number and its start when it splits. So the members of a shard answer for all
 // the keys that it had at the pinned epoch, and the upper half has no part in an earlier pin.
@@ -24,6 +24,8 @@ const (
 	checkRest = 3
 	// A copy that fails is tried again after a wait that doubles from retryWait up to maxCopyWait.
 	maxCopyWait = 16 * time.Second
+	// The archives, which serve all the nodes, are asked once that wait has reached archiveWait.
+	archiveWait = time.Second
 	// pinReview is how often the node looks for such work when it has had none.
 	pinReview = 250 * time.Millisecond
 )
@@ -281,6 +283,11 @@ func (m *Manager) checkPin(c *Copy, p *pinnedCut) []Job {
 func (m *Manager) copyPin(c *Copy, p *pinnedCut) []Job {
 	a := &attempt{state: p.state, slice: c.slice, sources: m.host.Sources(c), patient: true, mayGoOn: &m.pinWork.mayCopy}
 	a.reservation, a.unreplayed = m.host.Reserve(c), &m.Unreplayed
+	for _, pin := range m.pins {
+		if c.pins[pin] == p && p.wait >= archiveWait {
+			a.pinnedAt = &pin
+		}
+	}
 	seqs := m.pinnedSeqs(c)
 	m.pinWork.tending = true
 	return job(machine.Upkeep, func() {

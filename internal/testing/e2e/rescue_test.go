@@ -11,7 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
-	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // awaitStored waits until every archive has all that is sealed.
@@ -79,6 +79,8 @@ func TestAShardWhoseMachinesAreGoneMovesToOthersFromAnArchive(t *testing.T) {
 		o.Nodes, o.Sealers, o.Archives, o.Spec.Shards, o.Spec.Scaling.ReplaceAfter = 12, 1, 1, 4, 5*time.Second
 	})
 	seal(t, c.Client, 0, 200)
+	pinned := pinnedWrite(t, c, "\xff", "pinned")
+	then := contents(t, c.Client, client.AtEpoch(pinned))
 	sealOne(t, c, client.Write{Key: []byte("\xff"), Value: []byte("last")})
 	want := contents(t, c.Client)
 	awaitStored(t, c)
@@ -97,30 +99,69 @@ func TestAShardWhoseMachinesAreGoneMovesToOthersFromAnArchive(t *testing.T) {
 	if got := contents(t, c.Client); !maps.Equal(got, want) {
 		t.Errorf("got %d records, want the %d that were sealed", len(got), len(want))
 	}
+	nodesProve(t, c, pinned, then)
 }
 
-func TestKnownAShardComesBackFromAnArchiveWithItsPins(t *testing.T) {
-	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Archives, o.Spec.Shards = 3, 1, 1, 1 })
-	pinned := pinnedWrite(t, c, "key", "old")
-	sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("new")})
-	awaitStored(t, c)
-	for _, p := range c.Nodes {
-		p.Kill()
-	}
-	for _, p := range c.Nodes {
-		Check(t, os.RemoveAll(p.DataDir))
-	}
-	c.Restart(t, c.Nodes...)
-	if got := contents(t, c.Client); got["key"] != "new" {
-		t.Fatalf("got %q, want what was sealed", got)
-	}
-	for i := range 20 { // The nodes have these epochs in which to copy the pin.
-		sealOne(t, c, client.Write{Key: []byte("other"), Value: fmt.Append(nil, i)})
-	}
+// nodesProve waits until every member has copied the pins, and then has the nodes prove one without the archive.
+func nodesProve(t *testing.T, c *Cluster, pinned uint64, want map[string]string) {
+	t.Helper()
+	Eventually(t, func() error {
+		s, err := c.Client.Status(t.Context())
+		if err == nil && (len(s.Pins) == 0 || slices.ContainsFunc(s.Pins, func(p client.PinStatus) bool { return p.ShardsUnderReplicated > 0 })) {
+			err = fmt.Errorf("the pins are %+v", s.Pins)
+		}
+		return err
+	})
 	c.Archives[0].Kill()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, err := c.Client.Get(ctx, []byte("key"), client.AtEpoch(pinned))
-	known.Bug(t, "rescued-shard-lacks-its-pins", err)
+	if got := contents(t, c.Client, client.AtEpoch(pinned)); !maps.Equal(got, want) {
+		t.Errorf("the pinned epoch has %d records, which are not the %d of then", len(got), len(want))
+	}
+}
+
+func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
+	t.Parallel()
+	const numbers = 6
+	for name, since := range map[string]func(t *testing.T, c *Cluster, shards int){
+		"writes": func(*testing.T, *Cluster, int) {},
+		"splits": func(t *testing.T, c *Cluster, shards int) {
+			sealAll(t, c.Client, numbered("q/", 500))
+			c.awaitShards(t, func(s *client.Status) bool { return s.Shards > shards })
+		},
+		"a merge": func(t *testing.T, c *Cluster, shards int) {
+			_, _, err := c.Client.DeleteRange(t.Context(), verify.Question{Start: []byte("q/"), End: []byte("q0")})
+			Check(t, err)
+			shell{config: c.ConfigPath()}.last(t, 0, "allow-merges")
+			time.Sleep(idLife)
+			c.awaitShards(t, func(s *client.Status) bool { return s.Shards < shards })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := Start(t, func(o *devcluster.Options) {
+				o.Nodes, o.Sealers, o.Archives, o.Spec.WindowEpochs, o.Spec.Merges = 3, 1, 1, 40, false
+				o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords, o.Spec.Scaling.MaxShards = 1, 16, 4, numbers
+			})
+			sealAll(t, c.Client, numbered("q/", 60))
+			var shards int
+			c.awaitShards(t, func(s *client.Status) bool { shards = s.Shards; return shards > 1 })
+			pinned := pinnedWrite(t, c, "key", "old")
+			want := contents(t, c.Client, client.AtEpoch(pinned))
+			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("new")})
+			since(t, c, shards)
+			now := contents(t, c.Client)
+			awaitStored(t, c)
+			for _, p := range c.Nodes {
+				p.Kill()
+			}
+			for _, p := range c.Nodes {
+				Check(t, os.RemoveAll(p.DataDir))
+			}
+			c.Restart(t, c.Nodes...)
+			if got := contents(t, c.Client); !maps.Equal(got, now) {
+				t.Fatalf("got %d records, want the %d that were sealed", len(got), len(now))
+			}
+			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("newer")})
+			nodesProve(t, c, pinned, want)
+		})
+	}
 }
