@@ -52,7 +52,7 @@ Another reviewer read the changes to existing tests from that commit to 4a81694c
 | `TestAnIDIsNotTooOldWhileItsOnlyHolderIsDown` | It waited a seal before its last attempt | Eased. The old form passes with its own seed, and with two seeds of six gets `recovering`, which is allowed. It now tries at once again, and waits only after that answer |
 | `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed` | A write that ends otherwise than expected is followed by another | Eased in time, since a first write need not succeed. It is stricter in what it is for: every member is given the kept write, and every refused key must be absent. Left so |
 | `TestANodeKeepsToItsDiskAndStopsNoWrite` | It takes the least of three walks of the folder | Eased for an excess of a few milliseconds, which one walk cannot tell from a file that was counted twice. The budget and the load are the same. Left so |
-| The recorded check of R16 | A violation was answered with a limit in the manual | That is a weaker promise, and is now [an open bug](bugs/rescued-shard-lacks-its-pins.md) |
+| The recorded check of R16 | A violation was answered with a limit in the manual | That is a weaker promise, and became [a bug](bugs/rescued-shard-lacks-its-pins.md) |
 | The simulated operator | It also answers when all but three nodes are drained | Sound. Drained nodes are no keepers, so that is a registry of three |
 | `TestAnUncheckedBackupTriesEachBatchOnItsOwnPages` | It holds only while the other backup is away | The rule R10 itself was narrowed. Its sabotage is still caught, and a new test loses the primary's disk beside undiscovered damage |
 | Reads beside transactions, in `TestKnownOneLoadMakesNoOtherLate` | Deleted | It could not fail. But [its bug](bugs/transactions-make-reads-late.md) is now called fixed with no known cause and no test |
