@@ -97,7 +97,8 @@ func TestARegistryIsRestoredFromTheBucketOfItsArchive(t *testing.T) {
 		server.Inject(fault)
 		during := sealOne(t, c, client.Write{Key: []byte(said), Value: []byte("v")})
 		awaitArchives(t, c, func(_ uint64, a []client.Archive) bool {
-			return a[0].Backup.Trouble != "" && a[0].Backup.AgeSeconds > 3
+			// The report may still have the other fault.
+			return a[0].Backup.Trouble == map[bool]string{false: "bucket_silent", true: "bucket_refuses"}[said == "THE BUCKET REFUSES"] && a[0].Backup.AgeSeconds > 3
 		})
 		c.Run(t, "", "archives").want(t, 0, said)
 		c.Run(t, "", "status").want(t, 0, "backup_fails")

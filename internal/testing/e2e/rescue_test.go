@@ -141,9 +141,14 @@ func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
 				o.Nodes, o.Sealers, o.Archives, o.Spec.WindowEpochs, o.Spec.Merges = 3, 1, 1, 40, false
 				o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords, o.Spec.Scaling.MaxShards = 1, 16, 4, numbers
 			})
-			sealAll(t, c.Client, numbered("q/", 60))
-			var shards int
-			c.awaitShards(t, func(s *client.Status) bool { shards = s.Shards; return shards > 1 })
+			records, shards := 60, 2
+			if name == "a merge" { // A shard that has split since a pin absorbs none.
+				records, shards = 500, numbers
+			}
+			sealAll(t, c.Client, numbered("q/", records))
+			c.awaitShards(t, func(s *client.Status) bool { return s.Shards >= shards })
+			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("first")})
+			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("second")})
 			pinned := pinnedWrite(t, c, "key", "old")
 			want := contents(t, c.Client, client.AtEpoch(pinned))
 			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("new")})
