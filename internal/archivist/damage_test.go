@@ -247,6 +247,11 @@ func TestArchivesThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 }
 
 func TestArchivesThatAreDamagedInNeighbouringBlocksMendEachOther(t *testing.T) {
+	mendNeighbouringBlocks(t, 1)
+}
+
+// mendNeighbouringBlocks damages one page in the indexes of two archives, and in the objects of so many.
+func mendNeighbouringBlocks(t *testing.T, withObjects int) {
 	w := newWorld(t, readstest.Options{PageRecords: 512})
 	pair := []*member{w.joinKillable(), w.joinKillable()}
 	var writes []wire.Write
@@ -257,9 +262,10 @@ func TestArchivesThatAreDamagedInNeighbouringBlocksMendEachOther(t *testing.T) {
 	for i, m := range pair {
 		m.keeps(0, 1)
 		m.halt()
-		m.rewrite(".sst", flipIn(90+63*i))
+		if m.rewrite(".sst", flipIn(90+63*i)); i < withObjects {
+			m.rewriteObjects(flipIn(90 + 63*i))
+		}
 	}
-	pair[0].rewriteObjects(flipIn(90))
 	w.seal()
 	w.closeWindow()
 	for _, m := range pair {

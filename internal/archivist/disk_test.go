@@ -188,13 +188,7 @@ func (m *member) objects() (paths []string) {
 	return paths
 }
 
-func (m *member) rewriteObjects(change func([]byte) []byte) {
-	for _, path := range m.objects() {
-		data, err := durable.ReadFile(m.fs, path)
-		m.world.must(err)
-		m.world.must(durable.WriteFile(m.fs, path, change(data)))
-	}
-}
+func (m *member) rewriteObjects(change func([]byte) []byte) { m.damageObjects("", change) }
 
 // deleteObjects leaves m with only its indexes, like an archive of an earlier release.
 func (m *member) deleteObjects() { m.world.must(m.fs.RemoveAll(m.objectsDir())) }

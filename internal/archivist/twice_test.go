@@ -2,7 +2,6 @@ package archivist
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 
@@ -14,31 +13,7 @@ import (
 
 // This file tests that damage to both the index and the object of an epoch costs only the records that no copy has.
 
-func TestArchivesWhoseObjectsAreDamagedTooMendEachOther(t *testing.T) {
-	const patienceEpochs = 300
-	w := newWorld(t, readstest.Options{PageRecords: 512})
-	pair := []*member{w.joinKillable(), w.joinKillable()}
-	var writes []wire.Write
-	for i := range 400 { // A block has about 63.
-		writes = append(writes, readstest.Put(fmt.Sprintf("a%03d", i), noise(i, 500)))
-	}
-	w.seal(writes...)
-	for i, m := range pair {
-		m.keeps(0, 1)
-		m.halt()
-		m.rewrite(".sst", flipIn(90+63*i))
-		m.rewriteObjects(flipIn(90 + 63*i))
-	}
-	w.seal()
-	w.closeWindow()
-	for _, m := range pair {
-		m.start().scrubVolume(t.Context(), m.library.All()[0])
-	}
-	for _, m := range pair {
-		m.sealUntil("is mended, or has had its time", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 0 || r.Seen > patienceEpochs })
-	}
-	w.must(errors.Join(pair[0].prove(1), pair[1].prove(1)))
-}
+func TestArchivesWhoseObjectsAreDamagedTooMendEachOther(t *testing.T) { mendNeighbouringBlocks(t, 2) }
 
 func TestALostTableAndObjectCostNoOtherShard(t *testing.T) {
 	m := newWorld(t, readstest.Options{}).inThreeTables(1, false)[0]

@@ -92,13 +92,9 @@ func listRecoveryKeysCommand(a *app) *cobra.Command {
 }
 
 func (a *app) listRecoveryKeys(cmd *cobra.Command) error {
-	op, err := a.operator(cmd)
+	roster, err := a.roster(cmd)
 	if err != nil {
 		return err
-	}
-	roster, err := op.Roster(cmd.Context(), 0)
-	if err != nil {
-		return operatorError(err)
 	}
 	keys, needed := []string{}, 0
 	for _, key := range roster.RecoveryKeys {
