@@ -109,6 +109,24 @@ The bridge refuses a gap whose damaged segments come to over 32 MiB. It was not 
 A volume's objects go with it, once the bucket has a whole backup that is as new. That alone would have left a purged value in the bucket for a whole retention, since a volume expires only with its last epoch.
 So any change of the retention has the volumes with expired epochs copied without them, in the way that damaged ones are.
 
+## Remnants
+
+A damaged volume with a shard that nobody has whole was never deleted, [and so kept its purged values](bugs/damaged-volume-keeps-purged-values.md).
+
+| Option | Outcome |
+|---|---|
+| Delete it once the whole shards are copied | Not built. One lost record would cost every other page of its shard |
+| Delete only its purged objects, and replay from the sound copy | Not built. A damaged index has the values too, and the next purge would need that copy gone |
+| Let a sound volume have pages that are known to be missing | Not built. Reads, pulls, reports and objects would all need a third state |
+| **Copy the pages that pass into a new volume, which counts as damaged from the start** | Chosen. A damaged volume already gives only what passes a check, so nothing that reads has changed |
+
+It is done once the filler has tried all its sources, and none has failed in a way that may pass. Each changed page comes from the old index, from a reader's replay, or from the remnant's last epoch and the objects since. The last keeps the time linear.
+A page that fails is carried on unchecked, since a later write may make it right. That is never done from a purged epoch, because the lost one may have deleted the value. It was not timed.
+
+Two damaged archives that together had every epoch did not mend each other after a purge, in 2 seeds of 60. A copy begins at the volume's first epoch, and reports list no expired ones, so neither asked the other for those. Now any archive that reports damage is asked.
+
+## The disk budget
+
 An upgrade doubles an archive's bytes, and `--disk` would then have deleted half its history. So the objects that an upgrade adds do not count.
 
 ## The charter

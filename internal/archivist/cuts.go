@@ -152,6 +152,13 @@ func (a *Archive) archivesWith(key []byte, epoch uint64) (all []wire.Peer) {
 				all = append(all, p.ID)
 			}
 		}
+		// The copy of a damaged volume may begin at an expired epoch, which no report lists. Another that is damaged may still have it.
+		for i := range d.All {
+			if other := &d.All[i]; other.ID != a.cfg.Self && other.Keys.Has(key) && d.Up(other) && other.DamagedVolumes > 0 &&
+				!a.due().Has(epoch) && !slices.Contains(all, other.ID) {
+				all = append(all, other.ID)
+			}
+		}
 	}
 	return all
 }

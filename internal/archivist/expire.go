@@ -163,13 +163,18 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 			u.floor, u.cutForBytes = max(u.floor, has.End), budgetBytes
 			u.cfg.Log.Warn("deleting epochs within the retention, to meet the disk budget", "first", has.First, "last", has.End-1)
 		}
-		u.backups.retired.Store(v.Run().Name(), true)
-		if err := u.library.Delete(v); err != nil {
+		if err := u.filler.retire(v); err != nil {
 			return err
 		}
-		u.filler.rescued.Delete(v)
 	}
 	return nil
+}
+
+// retire deletes a volume, and leaves its objects to the sweep. Any goroutine may call it.
+func (f *filler) retire(v *volume.Volume) error {
+	f.backups.retired.Store(v.Run().Name(), true)
+	defer f.rescued.Delete(v)
+	return f.library.Delete(v)
 }
 
 // needs reports whether v may have something that is to be kept, and that no other sound volume has.
@@ -177,9 +182,15 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 // One that is due needs no such help, and v may have purged epochs, which must go once the others have been copied.
 func (u *upkeep) needs(v *volume.Volume) bool {
 	end := v.Epochs().End
-	return u.hasLastCopy(v) || !v.Damaged() && !u.due().Has(end-1) && slices.ContainsFunc(u.library.Having(end, end), func(next *volume.Volume) bool {
-		return next.Damaged() && u.sound(end) == nil && u.hasLastCopy(next)
+	return u.hasLastCopy(v) || slices.ContainsFunc(u.library.Having(end, end), func(next *volume.Volume) bool {
+		return u.isBase(v, next) && u.hasLastCopy(next)
 	})
+}
+
+// isBase reports whether the copy of next may have to go on from the last epoch of v, which has expired.
+func (a *Archive) isBase(v, next *volume.Volume) bool {
+	end := v.Epochs().End
+	return !v.Damaged() && !a.due().Has(end-1) && next.Damaged() && !next.IsRemnant() && next.Epochs().Has(end) && a.sound(end) == nil
 }
 
 func (u *upkeep) hasLastCopy(v *volume.Volume) bool {

@@ -40,6 +40,8 @@ type filler struct {
 	untried wire.EpochSet
 	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
 	beyondItself wire.EpochSet
+	// unsure says that a source has failed for a reason that may pass, since beyondItself was last emptied.
+	unsure bool
 	// replayFrom has, for a damaged volume whose copy has been begun at an expired epoch, the first from which it has yet to be.
 	replayFrom map[*volume.Volume]uint64
 	// up are the archives that were so at the last step, which began at stepAt with these sound volumes.
@@ -97,8 +99,10 @@ func (a *Archive) keptElsewhere(d *wire.Archives, keys wire.KeyRange) wire.Epoch
 func (f *filler) wanted(o offers) wire.EpochSet {
 	all := slices.Concat(o.whole.Without(f.library.Complete(isSound)), o.stored.Without(f.library.Epochs(isSound)))
 	for _, v := range f.library.All() {
-		if v.Doomed() {
+		if v.Damaged() {
 			all = append(all, f.onlyIn(v).Without(f.beyondItself.Without(o.some))...)
+		} else if v.Doomed() {
+			all = append(all, f.onlyIn(v)...)
 		}
 	}
 	return wire.SetOf(all...).Without(f.passed)
@@ -221,8 +225,9 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		// A source has yet to answer. To ask again for an epoch that could not be begun costs no copy.
 		if len(f.sources(f.withoutDown(f.directory.Load()))) > 0 {
 			f.passed = f.passed.Among(f.library.Epochs(isAny))
+			return false, nil
 		}
-		return false, nil
+		return f.purgeDamaged(ctx)
 	}
 	first := wanted[len(wanted)-1].First
 	if f.puller != nil {
@@ -245,7 +250,8 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		return p.pull(ctx)
 	}
 	p := f.puller
-	if err = pull(p); err == nil {
+	err = pull(p)
+	if f.unsure = f.unsure || someSaid(err, wire.Waiting); err == nil {
 		f.noteStored(p.epoch-1, offered, slices.ContainsFunc(p.lacked, func(c *change) bool { return !isNowhere(p.epoch-1, c, offered) }))
 	}
 	switch {
@@ -308,10 +314,10 @@ func (f *filler) spares(p *puller, c *change, offered offers) bool {
 }
 
 // gains reports whether p has got a shard of its epoch that no volume has, but for damaged ones with objects.
-// Those may no longer give it to readers.
+// Those may no longer give it to readers. Nor does a sound one count that is to go for a purge.
 func (f *filler) gains(p *puller) bool {
 	volumes := slices.DeleteFunc(slices.Clone(f.library.Having(p.epoch, p.epoch)), func(v *volume.Volume) bool {
-		return v.Damaged() && v.Run().Extent().End > p.epoch
+		return v.Damaged() && v.Run().Extent().End > p.epoch || v.Doomed() && !v.Damaged()
 	})
 	return len(volumes) == 0 || slices.ContainsFunc(p.sealed.shards, func(s wire.SealedShard) bool {
 		c := p.changes[s.Shard]

@@ -1,15 +1,17 @@
 package archivist
 
 import (
-	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
-	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 )
 
-// This file tests purges beside a damaged volume that can never be copied whole, and so stays.
+// This file tests purges beside a damaged volume that can never be copied whole.
 
 // withDeletedSecret returns an only archive, whose first epoch has a value that the second deletes.
 func withDeletedSecret(t *testing.T) (*world, *member) {
@@ -38,7 +40,9 @@ func (m *member) losesForGood(epoch uint64) (last uint64) {
 	return last
 }
 
-func (m *member) hasSecret() bool { return hasNoise(m.world.objectsIn(m.folder()), "secret") }
+func (m *member) hasSecret() bool {
+	return hasNoise(m.world.objectsIn(m.folder()), "secret") || hasNoise(m.world.objectsIn(bucket.NewFolder(m.fs, m.dir)), "secret")
+}
 
 func TestAPurgeReachesTheVolumeBeforeADamagedOne(t *testing.T) {
 	w, m := withDeletedSecret(t)
@@ -64,15 +68,77 @@ func (m *member) beginsVolume(epoch uint64) {
 	m.world.must(p.pull(m.world.tb.Context()))
 }
 
-func TestKnownAPurgeReachesADamagedVolume(t *testing.T) {
-	w, m := withDeletedSecret(t)
-	last := m.losesForGood(6)
-	w.purge(4)
-	m.start().copies(last, "z")
-	m.sealUntil("has had its time", func(r *wire.ArchiveInfo) bool { return r.Seen > 100 })
-	var shown error
-	if m.hasSecret() {
-		shown = errors.New("its objects still have the purged value")
+// provable returns the keys that m proves at each epoch from one on.
+func (m *member) provable(first, last uint64) map[string]bool {
+	all := map[string]bool{}
+	for epoch := first; epoch <= last; epoch++ {
+		for key := range m.world.states[epoch] {
+			if _, err := m.Key(nil, epoch, []byte(key)); err == nil {
+				all[fmt.Sprint(key, " at ", epoch)] = true
+			}
+		}
 	}
-	known.Bug(t, "damaged-volume-keeps-purged-values", shown)
+	return all
+}
+
+func TestAPurgeReachesADamagedVolumeAndCostsNoProof(t *testing.T) {
+	const lost, last = 6, 10
+	for name, damage := range map[string]func(m *member){
+		"no index, and no object": func(m *member) {
+			m.deleteIndexes()
+			m.damageObjects(noise(lost, 40), func([]byte) []byte { return nil })
+		},
+		"no index, and a wrong record": func(m *member) {
+			m.deleteIndexes()
+			m.rewriteObjects(flipIn("large"))
+		},
+		"a wrong block, and no object": func(m *member) {
+			m.rewrite(".sst", flipIn("large"))
+			m.damageObjects(noise(lost, 40), func([]byte) []byte { return nil })
+		},
+	} {
+		for _, purged := range []uint64{4, lost, 8} {
+			t.Run(fmt.Sprint(name, ", purged before ", purged), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, readstest.Options{PageRecords: 4})
+				m := w.joinKillable()
+				writes := []wire.Write{readstest.Put("a00.", noise("secret", 40)), readstest.Put("zz", "kept")}
+				for i := range 24 {
+					writes = append(writes, readstest.Put(fmt.Sprintf("a%02d", i), "first"))
+				}
+				w.seal(writes...)
+				w.seal(wire.Write{Key: []byte("a00."), Delete: true})
+				for epoch := 3; epoch <= last; epoch++ {
+					writes := []wire.Write{readstest.Put("a12", noise(epoch, 40))}
+					if epoch == lost {
+						writes = append(writes, readstest.Put("a13", noise("large", 100_000)))
+					}
+					w.seal(writes...)
+					m.keeps(0, w.epoch())
+				}
+				m.halt()
+				damage(m)
+				w.seal()
+				w.closeWindow()
+				m.start().sealUntil("knows of the damage", func(r *wire.ArchiveInfo) bool {
+					m.scrubVolume(t.Context(), m.library.All()[0])
+					return r.DamagedVolumes > 0
+				})
+				want := m.provable(purged, last)
+				if !want[fmt.Sprint("a23 at ", last)] || want[fmt.Sprint("a13 at ", last)] {
+					t.Fatalf("the damage leaves %v", want)
+				}
+				w.purge(purged)
+				m.sealUntil("has deleted the value", func(*wire.ArchiveInfo) bool { return !m.hasSecret() })
+				for range 2 {
+					got := m.provable(purged, last)
+					if gone := slices.DeleteFunc(slices.Sorted(maps.Keys(want)), func(key string) bool { return got[key] }); len(gone) > 0 {
+						t.Fatalf("it no longer proves %q", gone)
+					}
+					m.kill()
+					m.start().sealUntil("reports", func(*wire.ArchiveInfo) bool { return true })
+				}
+			})
+		}
+	}
 }

@@ -119,7 +119,7 @@ func (s *Library) load(name string) error {
 	if err == nil && (len(files) == 0 || slices.Contains(files, unfinishedFile)) {
 		return s.erase(path)
 	}
-	v.native = slices.Contains(files, nativeFile)
+	v.native, v.remnant = slices.Contains(files, nativeFile), slices.Contains(files, remnantFile)
 	v.unread.Store(slices.Contains(files, unreadFile))
 	v.wrong.Store(slices.Contains(files, wrongFile))
 	if err := v.load(); errors.Is(err, codec.ErrVersion) {
@@ -315,7 +315,15 @@ func (s *Library) probe() (refused bool) {
 }
 
 // Create makes a volume whose first epoch is yet to be written. Until then a restart deletes it.
-func (s *Library) Create(first uint64) (*Writer, error) {
+func (s *Library) Create(first uint64) (*Writer, error) { return s.create(first, false) }
+
+// CreateRemnant is Create for a volume that may be given wrong pages, and so counts as damaged from the start.
+func (s *Library) CreateRemnant(first uint64) (*Writer, error) { return s.create(first, true) }
+
+// IsRemnant reports whether CreateRemnant made v.
+func (v *Volume) IsRemnant() bool { return v.remnant }
+
+func (s *Library) create(first uint64, remnant bool) (*Writer, error) {
 	if err := s.roomToOpen(); err != nil {
 		return nil, err
 	}
@@ -330,6 +338,11 @@ func (s *Library) Create(first uint64) (*Writer, error) {
 	}
 	if err == nil {
 		err = v.mark(nativeFile)
+	}
+	if err == nil && remnant {
+		v.remnant = true
+		v.wrong.Store(true)
+		err = errors.Join(v.mark(wrongFile), v.mark(remnantFile))
 	}
 	if err == nil {
 		v.db, err = pebble.Open(v.dir, v.options(create))

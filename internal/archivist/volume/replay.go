@@ -45,6 +45,23 @@ func (v *Volume) Replay(epoch uint64) (*Replay, error) {
 	return r, nil
 }
 
+// ReplayOn is Replay from what another volume has just before the epoch from. It returns nil if that is too far.
+func (v *Volume) ReplayOn(base *Volume, from, epoch uint64) *Replay {
+	if segmentBytes, _ := v.run.Cost(wire.Epochs{First: from, End: epoch}); from < epoch && segmentBytes > maxReplayBytes {
+		return nil
+	}
+	return &Replay{Objects: v.Remains(), from: from, base: base}
+}
+
+// Unchecked returns what seem to be the records of some keys, in order.
+func (r *Replay) Unchecked(epoch uint64, keys wire.KeyRange) (records []wire.Written, _ error) {
+	all, err := r.values(epoch, keys)
+	for _, key := range slices.Sorted(maps.Keys(all)) {
+		records = append(records, wire.Written{Key: []byte(key), Value: all[key]})
+	}
+	return records, err
+}
+
 // List returns a shard's pages, which the caller must check against its data.
 func (r *Replay) List(epoch uint64, shard *wire.SealedShard) (*List, error) {
 	v, slots := r.volume, map[uint32]wire.PageInfo{}

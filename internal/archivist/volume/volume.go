@@ -29,6 +29,7 @@ const (
 	unreadFile     = "unread"     // from a failed read until a scrub passes
 	nativeFile     = "native"     // unless a release without objects began it
 	wrongFile      = "wrong"      // after it has lost something, or given something false, under good checksums
+	remnantFile    = "remnant"    // if it was made for what was left of a damaged volume
 )
 
 const formatVersion = 1
@@ -65,6 +66,7 @@ type Volume struct {
 	first   uint64
 	run     *objects.Run
 	native  bool
+	remnant bool
 	backlog *exporter // Export's
 
 	summary                atomic.Pointer[summary]
