@@ -130,7 +130,6 @@ func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
 		"a merge": func(t *testing.T, c *Cluster, shards int) {
 			_, _, err := c.Client.DeleteRange(t.Context(), verify.Question{Start: []byte("q/"), End: []byte("q0")})
 			Check(t, err)
-			shell{config: c.ConfigPath()}.last(t, 0, "allow-merges")
 			time.Sleep(idLife)
 			c.awaitShards(t, func(s *client.Status) bool { return s.Shards < shards })
 		},
@@ -138,7 +137,7 @@ func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := Start(t, func(o *devcluster.Options) {
-				o.Nodes, o.Sealers, o.Archives, o.Spec.WindowEpochs, o.Spec.Merges = 3, 1, 1, 40, false
+				o.Nodes, o.Sealers, o.Archives, o.Spec.WindowEpochs, o.Spec.Merges = 3, 1, 1, 40, true
 				o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords, o.Spec.Scaling.MaxShards = 1, 16, 4, numbers
 			})
 			records, shards := 60, 2
