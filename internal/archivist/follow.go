@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -215,8 +216,11 @@ func (a *Archive) outgrown(v *volume.Writer) bool {
 // rollOver starts a successor when it is time, and goes on with one that has made its copy.
 // That then catches up from the old volume, which so ends with epochs that both have.
 func (f *follower) rollOver(ctx context.Context) {
-	if f.awaited.Load() != wire.NoEpoch {
-		return // Late shards go into the volume that is being written.
+	// Late shards go into the volume that is being written. Even one that was given up may be had at the epochs that are still to be caught up with.
+	if f.awaited.Load() != wire.NoEpoch || slices.ContainsFunc(f.arrears.all, func(r *arrear) bool {
+		return r.answered || f.puller.epoch <= f.directory.Load().Epoch
+	}) {
+		return
 	}
 	select {
 	case next := <-f.successor:
