@@ -121,17 +121,17 @@ func nodesProve(t *testing.T, c *Cluster, pinned uint64, want map[string]string)
 func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
 	t.Parallel()
 	const numbers = 6
-	for name, since := range map[string]func(t *testing.T, c *Cluster, shards int){
-		"writes": func(*testing.T, *Cluster, int) {},
-		"splits": func(t *testing.T, c *Cluster, shards int) {
+	for name, since := range map[string]func(t *testing.T, c *Cluster){
+		"writes": func(*testing.T, *Cluster) {},
+		"splits": func(t *testing.T, c *Cluster) {
 			sealAll(t, c.Client, numbered("q/", 500))
-			c.awaitShards(t, func(s *client.Status) bool { return s.Shards > shards })
+			c.awaitShards(t, func(s *client.Status) bool { return s.Shards == numbers })
 		},
-		"a merge": func(t *testing.T, c *Cluster, shards int) {
+		"merges": func(t *testing.T, c *Cluster) {
 			_, _, err := c.Client.DeleteRange(t.Context(), verify.Question{Start: []byte("q/"), End: []byte("q0")})
 			Check(t, err)
 			time.Sleep(idLife)
-			c.awaitShards(t, func(s *client.Status) bool { return s.Shards < shards })
+			c.awaitShards(t, func(s *client.Status) bool { return s.Shards == 1 })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -140,18 +140,18 @@ func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
 				o.Nodes, o.Sealers, o.Archives, o.Spec.WindowEpochs, o.Spec.Merges = 3, 1, 1, 40, true
 				o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords, o.Spec.Scaling.MaxShards = 1, 16, 4, numbers
 			})
-			records, shards := 60, 2
-			if name == "a merge" { // A shard that has split since a pin absorbs none.
+			records, shards := 8, 1
+			if name == "merges" { // A shard that has split since a pin absorbs none.
 				records, shards = 500, numbers
 			}
 			sealAll(t, c.Client, numbered("q/", records))
-			c.awaitShards(t, func(s *client.Status) bool { return s.Shards >= shards })
+			c.awaitShards(t, func(s *client.Status) bool { return s.Shards == shards })
 			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("first")})
 			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("second")})
 			pinned := pinnedWrite(t, c, "key", "old")
 			want := contents(t, c.Client, client.AtEpoch(pinned))
 			sealOne(t, c, client.Write{Key: []byte("key"), Value: []byte("new")})
-			since(t, c, shards)
+			since(t, c)
 			now := contents(t, c.Client)
 			awaitStored(t, c)
 			for _, p := range c.Nodes {
