@@ -153,3 +153,20 @@ The totals are too noisy to show 2%, and their fall at 3,000 is no gain: a new a
 
 In one run at 4,000 writes a second, the objects took 255 bytes for a write, and 272 MB in all beside an index of 274 MB. Making them was 2.8% of the archive's profile.
 `verify-export` replayed and proved 846,182 records in 2.5 s from a folder, and in 2.7 s from SeaweedFS on the same machine.
+
+## What the nodes pay
+
+The profiles had misled us. They count what answers a pull, and most of a request's cost is elsewhere: the packets, and the threads that wake for them.
+`scripts/archive-cost.sh` now runs clusters with and without an archive side by side, under the same writes. Each had three nodes, 128 shards, 300,000 records and 3,000 writes a second, which gives a shard as many as at the full size.
+
+| What an archive adds to the nodes' CPU, in three runs on 32 quiet cores, in turns with the release | This version | 3a833e14 |
+|---|--:|--:|
+| Two requests for each changed shard and epoch (four pairs of clusters, 36 s) | 10.7, 10.9 and 10.7% | 6.1, 5.0 and 4.9% |
+| **One request for up to 32 shards of a node** (three pairs, 24 s) | 4.6, 4.9 and 4.0% | 5.5, 4.6 and 4.7% |
+
+A request cost a node about 0.25 ms in both programs, and a seal each second had doubled their number. Now a node sends each shard's page edits and written keys together, and the archive checks them as before. A shard that is missing from the reply, or fails, is asked for alone.
+The archive's own CPU fell from 86 to 101 µs a write to 73 to 85. About 3 of the remaining 4.5 points are spent in answering, which reads the written rows back from the store. That was not tuned.
+
+In this shape the nodes took 213 to 222 µs a write without an archive, where the release took 206 to 221. With one they took 0.0, 5.9 and 1.0% more than the release did in the run before, and as much more without one.
+
+A test of a lacked shard failed in 1 starved run of 39 before this change, and in 4 of 22 after it. A roll-over dropped a shard that had been given up, just as the nodes could give its later epochs. It now waits for that, and 72 runs passed.

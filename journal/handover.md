@@ -61,6 +61,8 @@ An earlier run had killed the cluster before its archive had stored the opening 
 
 With 200,000 records and a folder for a bucket, three turns lost 1.0 to 1.3 s. In four runs of `TestTheDrill`, the last acknowledgement came 1.0 s after the base's date.
 A run on four cores that could not carry its load, and whose archive was still making its first copy, lost 8.1 s.
+That is the archive's lag, and no fault of the objects. With 30,000 writes a second offered to a registry, its archive and the load on four shared cores, two turns lost 2.4 and 5.0 s, and `archives` had said "2s behind" and "4s behind" a second before.
+An archive spends about a third as much CPU on a write as three nodes do. One that gets less falls behind without bound, and the only cure would be to make writes wait for it. So the 5 s hold only while the archive keeps up, which the backup's age and its alert show.
 
 `scripts/archive-cost.sh plain` ran three turns each of 3a833e14, which has no objects, and of this change. They ran side by side on six cores each, beside the drill.
 
@@ -71,7 +73,7 @@ A run on four cores that could not carry its load, and whose archive was still m
 | The same without one | 132, 132 and 141 µs | 142, 141 and 164 µs |
 | The archive's CPU | 111 to 144 µs | 169 to 183 µs |
 
-The pulls' share rose by 0.9 points on average, against a target of 2, and [eleven earlier turns](buckets.md#results) showed no rise. The totals are too noisy to show 2% either way.
+The pulls' share rose by 0.9 points on average, against a target of 2, and [eleven earlier turns](buckets.md#results) showed no rise. The totals are too noisy to show 2% either way. [A finer measurement](buckets.md#what-the-nodes-pay) later found the target missed, and that was mended.
 
 ## Left out
 

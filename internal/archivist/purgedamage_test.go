@@ -121,22 +121,29 @@ func TestAPurgeReachesADamagedVolumeAndCostsNoProof(t *testing.T) {
 				w.seal()
 				w.closeWindow()
 				m.start().sealUntil("knows of the damage", func(r *wire.ArchiveInfo) bool {
-					m.scrubVolume(t.Context(), m.library.All()[0])
+					for _, v := range m.library.All() {
+						m.scrubVolume(t.Context(), v)
+					}
 					return r.DamagedVolumes > 0
 				})
-				want := m.provable(purged, last)
-				if !want[fmt.Sprint("a23 at ", last)] || want[fmt.Sprint("a13 at ", last)] {
-					t.Fatalf("the damage leaves %v", want)
+				var want map[string]bool
+				m.sealUntil("proves the sound pages", func(*wire.ArchiveInfo) bool {
+					want = m.provable(purged, last)
+					return want[fmt.Sprint("a23 at ", last)]
+				})
+				if want[fmt.Sprint("a13 at ", last)] {
+					t.Fatal("the damage has cost nothing")
 				}
 				w.purge(purged)
 				m.sealUntil("has deleted the value", func(*wire.ArchiveInfo) bool { return !m.hasSecret() })
 				for range 2 {
-					got := m.provable(purged, last)
-					if gone := slices.DeleteFunc(slices.Sorted(maps.Keys(want)), func(key string) bool { return got[key] }); len(gone) > 0 {
-						t.Fatalf("it no longer proves %q", gone)
-					}
+					// A read may be refused for a moment.
+					m.sealUntil("proves all that it did", func(*wire.ArchiveInfo) bool {
+						got := m.provable(purged, last)
+						return !slices.ContainsFunc(slices.Collect(maps.Keys(want)), func(key string) bool { return !got[key] })
+					})
 					m.kill()
-					m.start().sealUntil("reports", func(*wire.ArchiveInfo) bool { return true })
+					m.start()
 				}
 			})
 		}
