@@ -6,6 +6,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file holds what nodes and sealers tell each other of transactions (T4 to T7).
@@ -89,12 +90,21 @@ func (o *Offers) Walk(c *codec.C) {
 
 // Sum returns the hash of all that a backup computes of o, which is all but the terms and the hint.
 func (o *Offers) Sum() Hash {
-	computed := Offers{List: o.List, All: Commitment{Data: o.All.Data}, Units: make([]Commitment, len(o.Units))}
-	for i := range o.Units {
-		computed.Units[i].Data = o.Units[i].Data
-	}
-	const usualBytes = 128
-	return sha256.Sum256(codec.Append(make([]byte, 0, usualBytes*(2+len(o.List))), &computed))
+	room := sumRoom.Get()
+	defer sumRoom.Put(room)
+	*room = codec.Append((*room)[:0], (*computedOffers)(o))
+	return sha256.Sum256(*room)
+}
+
+var sumRoom spare.List[[]byte]
+
+type computedOffers Offers
+
+// Walk implements codec.Walker, for encoding only.
+func (o *computedOffers) Walk(c *codec.C) {
+	codec.List(c, &o.List)
+	c.Point(&o.All.Data)
+	codec.Each(c, &o.Units, func(c *codec.C, unit *Commitment) { c.Point(&unit.Data) })
 }
 
 // A Bitmap is a set of a batch's parts. Part i is bit i%8 of byte i/8, and the last byte is not zero.

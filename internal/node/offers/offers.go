@@ -41,41 +41,46 @@ type use struct {
 // Make returns the offers for the parts of an arranged trial. cut has the plain writes since the sealed cut.
 func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) (*List, error) {
 	l := &List{offers: make([]wire.Offer, 0, len(parts))}
-	uses, lastOn, rehashed := usesOf(parts, cut), map[int]uint16{}, 0
+	uses, rehashed := usesOf(trial, cut), 0
+	lastOn := make([]uint16, trial.Keys()) // for each page, one more than the last part that writes it
+	needs := make([]uint16, 0, trial.Keys())
+	var keys, pages []int
 	for i := range parts {
 		part := &parts[i]
-		own := part.Own()
 		if !trial.Met[i] {
 			l.failed = append(l.failed, part.Fingerprint())
 			continue
 		}
-		if slices.ContainsFunc(own, func(op wire.Op) bool { return uses[string(op.Key)].bars(op.Kind) }) {
-			continue
+		own, barred, added := part.Own(), false, 0
+		keys, pages = keys[:0], pages[:0]
+		for k := range own {
+			key, _ := trial.Key(own[k].Key)
+			keys, barred = append(keys, key), barred || uses[key].bars(own[k].Kind)
+			if page, grown := trial.Page(key); own[k].Kind != wire.OpCheck && (len(pages) == 0 || pages[len(pages)-1] != page) {
+				pages, added = append(pages, page), added+max(0, grown)
+			}
 		}
-		places, added := pagesWritten(trial, own)
-		if rehashed+added > maxRehashed {
+		if barred || rehashed+added > maxRehashed {
 			continue
 		}
 		rehashed += added
-		offer := wire.Offer{Part: uint16(i), Fingerprint: part.Fingerprint()}
+		offer, first := wire.Offer{Part: uint16(i), Fingerprint: part.Fingerprint()}, len(needs)
 		offer.Here, offer.Total = part.Signed()
-		for _, place := range places {
-			if last, ok := lastOn[place]; ok {
-				offer.Needs = append(offer.Needs, last)
+		for _, page := range pages {
+			if lastOn[page] > 0 {
+				needs = append(needs, lastOn[page]-1)
 			}
-			lastOn[place] = offer.Part
+			lastOn[page] = offer.Part + 1
 		}
-		for _, op := range own {
-			if u := uses[string(op.Key)]; op.Kind == wire.OpCheck {
+		for k, key := range keys {
+			if u := &uses[key]; own[k].Kind == wire.OpCheck {
 				u.checkers = append(u.checkers, offer.Part)
 			} else {
 				u.written, offer.Checkers = true, append(offer.Checkers, u.checkers...)
+				trial.Offer(i, &own[k], key)
 			}
 		}
-		slices.Sort(offer.Needs)
-		slices.Sort(offer.Checkers)
-		offer.Needs, offer.Checkers = slices.Compact(offer.Needs), slices.Compact(offer.Checkers)
-		trial.Offer(i, part)
+		offer.Needs, offer.Checkers = ascending(needs[first:]), ascending(offer.Checkers)
 		l.offers = append(l.offers, offer)
 	}
 	all, moves, err := trial.Guess()
@@ -87,6 +92,7 @@ func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) (*List, error) {
 
 // addMoves is given those of each part.
 func (l *List) addMoves(moves [][]store.Move) {
+	l.slots = make([]uint32, 0, len(l.offers))
 	for _, own := range moves {
 		for _, m := range own {
 			l.slots = append(l.slots, m.Slot)
@@ -112,32 +118,26 @@ func (u *use) bars(kind wire.OpKind) bool {
 	return u.written || kind != wire.OpCheck && u.plain
 }
 
-func usesOf(parts []wire.Txn, cut []Plain) map[string]*use {
-	uses := map[string]*use{}
-	for i := range parts {
-		for _, op := range parts[i].Own() {
-			uses[string(op.Key)] = new(use)
-		}
-	}
+// usesOf returns one for each key of the trial.
+func usesOf(trial *store.Trial, cut []Plain) []use {
+	uses := make([]use, trial.Keys())
 	for _, batch := range cut {
 		for i := range batch.Writes {
-			if u := uses[string(batch.Writes[i].Key)]; u != nil && batch.Applied[i] {
-				u.plain = true
+			if key, named := trial.Key(batch.Writes[i].Key); named && batch.Applied[i] {
+				uses[key].plain = true
 			}
 		}
 	}
 	return uses
 }
 
-// pagesWritten returns the pages that ops write, and how many records earlier offers have added to them.
-func pagesWritten(trial *store.Trial, ops []wire.Op) (places []int, added int) {
-	for _, op := range ops {
-		place, grown := trial.Page(op.Key)
-		if op.Kind != wire.OpCheck && (len(places) == 0 || places[len(places)-1] != place) {
-			places, added = append(places, place), added+max(0, grown)
-		}
+// ascending sorts parts in place, and returns them without repeats.
+func ascending(parts []uint16) []uint16 {
+	if len(parts) == 0 {
+		return nil
 	}
-	return places, added
+	slices.Sort(parts)
+	return slices.Clip(slices.Compact(parts))
 }
 
 // Attest returns what a member attests for the given epoch (T4), given the commitment of All.

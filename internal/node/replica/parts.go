@@ -151,7 +151,7 @@ func (r *Replica) Offering() bool {
 func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter, work int) (size int) {
 	q, oldest := &r.parts, r.host.OldestID(r.epoch)
 	if q.pending == nil {
-		q.pending = map[wire.Fingerprint]place{}
+		q.pending = make(map[wire.Fingerprint]place, min(len(q.waiting), wire.MaxParts))
 	}
 	waiting := q.takeAll()
 	for _, p := range waiting {
@@ -176,7 +176,8 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 		}
 		return verdict != accepted
 	})
-	chosen := choose(waiting, work)
+	chosen, most := choose(waiting, work), min(len(waiting), wire.MaxParts)
+	requests.Parts, b.partWaiters = slices.Grow(requests.Parts, most), slices.Grow(b.partWaiters, most)
 	for i, p := range waiting {
 		switch {
 		case q.joins(p):
@@ -193,7 +194,9 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 			proofs.Add(&p.Txn.Proof)
 		}
 	}
-	requests.Provisional = len(requests.Parts) > 0
+	if requests.Provisional = len(requests.Parts) > 0; !requests.Provisional {
+		requests.Parts = nil
+	}
 	return size
 }
 

@@ -26,6 +26,9 @@ type Book struct {
 	rebooting map[ledger.NodeBoot]bool
 	// expected has the shards that are to offer for the next seal, by their nodes' backlogs.
 	expected wire.Bitmap
+	// Until the epoch waryUntil, all units are checked ahead of the seal. Otherwise only an epoch's first are, which unitsAhead counts.
+	waryUntil  uint64
+	unitsAhead int
 	hints
 	misses
 	turns
@@ -36,7 +39,9 @@ type List struct {
 	*wire.Attestation
 	By      ledger.NodeBoot
 	verdict verdict
-	readyAt time.Duration // when it was heard or seconded, or last found no room in a round of checks
+	// withUnits says that the verdict is of its units too.
+	withUnits bool
+	readyAt   time.Duration // when it was heard or seconded, or last found no room in a round of checks
 }
 
 type verdict uint8
@@ -99,7 +104,7 @@ func (b *Book) Sealed(epoch uint64) {
 		delete(b.heard, shard)
 		return true
 	})
-	b.rebooting, b.expected = nil, nil
+	b.rebooting, b.expected, b.unitsAhead = nil, nil, 0
 	b.forget(epoch)
 }
 
@@ -139,13 +144,16 @@ func (b *Book) Unchecked(s *ledger.State, mostOffers int, now time.Duration) (li
 			l.readyAt = now
 		default:
 			l.readyAt = max(l.readyAt, b.second(s, l).readyAt)
+			b.unitsAhead += len(l.Offers.Units)
+			l.withUnits = s.Epoch < b.waryUntil || b.unitsAhead <= fewUnits
 			l.verdict, lists, offers = checking, append(lists, l), offers+len(l.Offers.List)
 		}
 	}
 	return lists, offers
 }
 
-// Misfits returns the lists that are not the attested ones, or have a commitment or a unit that fails condition 8.
+// Misfits returns the lists that are not the attested ones, or have a commitment that fails condition 8. That goes for
+// the units too of the lists that Unchecked has chosen for that.
 // It may run in a job.
 func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (failed []*List) {
 	var attested []*List
@@ -156,9 +164,9 @@ func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (
 			failed = append(failed, l)
 			continue
 		}
-		reports := append(make([]commitment.Report, 0, 1+len(l.Offers.Units)), commitment.Report(l.Offers.All))
-		for _, unit := range l.Offers.Units {
-			reports = append(reports, commitment.Report(unit))
+		reports := []commitment.Report{commitment.Report(l.Offers.All)}
+		for i := 0; l.withUnits && i < len(l.Offers.Units); i++ {
+			reports = append(reports, commitment.Report(l.Offers.Units[i]))
 		}
 		attested, shards, deltas = append(attested, l), append(shards, l.Shard), append(deltas, reports)
 	}
@@ -170,6 +178,9 @@ func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (
 
 // wellFormed reports whether offers ascend, and name only earlier ones and their own units.
 func wellFormed(all *wire.Offers) bool {
+	if slices.ContainsFunc(all.Units, func(unit wire.Commitment) bool { return len(unit.Terms) != len(all.All.Terms) }) {
+		return false
+	}
 	offers, beyond := all.List, func(m wire.Move) bool { return int64(m.Unit) >= int64(len(all.Units)) }
 	var offered [wire.MaxParts]bool
 	unknown := func(part uint16) bool { return part >= wire.MaxParts || !offered[part] }

@@ -23,6 +23,7 @@ type txn struct {
 // An offering is a cut of the seal whose offers count.
 type offering struct {
 	cut    *ledger.Cut
+	list   *List
 	offers []wire.Offer
 	all    *wire.Commitment
 	units  []wire.Commitment
@@ -31,17 +32,36 @@ type offering struct {
 
 // Choose gives the cuts of a seal their second outcomes and their hints. The seal must follow s,
 // and have all its cuts and changes. granting reports whether a shard's next generation is on its way.
-func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) {
+// It returns the lists that have proven to have a false unit.
+func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool, check UnitCheck) (liars []*List) {
 	b.last, b.told, b.tooManyDropped = record{epoch: seal.Epoch}, nil, false
 	if len(b.shards) == 0 && len(b.favoured) == 0 {
-		return
+		return nil
 	}
+	offerings := b.decide(s, seal, granting)
+	if liars = misfitUnits(offerings, (*offering).subtracted, check); len(liars) > 0 {
+		// Others are dropped without those, so any unit may be needed now.
+		liars, b.waryUntil = misfitUnits(offerings, (*offering).allUnits, check), seal.Epoch+waryEpochs
+		Judge(nil, liars)
+		offerings = b.decide(s, seal, granting)
+	}
+	if b.favouredIn+1 == seal.Epoch {
+		b.last.favoured = b.favoured
+	}
+	b.hint(seal, offerings, b.last.txns, b.last.favoured)
+	take(offerings)
+	return liars
+}
+
+// decide returns the cuts whose offers count, with their transactions marked, and makes the record of the seal.
+func (b *Book) decide(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) []offering {
+	b.last = record{epoch: seal.Epoch}
 	// The new primary must hold the very cut that is sealed (R8), and nobody holds a commit batch yet.
 	handedBack := map[uint32]bool{}
 	for _, h := range seal.Changes {
 		handedBack[h.Shard] = handedBack[h.Shard] || h.Kind == ledger.HandBack
 	}
-	var offerings []offering
+	offerings := make([]offering, 0, len(b.shards))
 	b.last.offers, b.last.unchecked = make(map[uint32][]wire.Offer, len(b.shards)), map[wire.Peer][]uint32{}
 	b.last.timely, b.last.readyAt = make(map[uint32]bool, len(b.shards)), map[wire.Peer]time.Duration{}
 	for i := range seal.Cuts {
@@ -64,7 +84,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		// One cut that has ceased to fit would cost the epoch all its transactions (T6).
 		doubtful := granting(s.Shard(cut.Shard)) || b.rebooting[cut.Primary] || b.rebooting[cut.Backup]
 		if !doubtful && !handedBack[cut.Shard] {
-			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, all: &l.Offers.All, units: l.Offers.Units})
+			offerings = append(offerings, offering{cut: cut, list: l, offers: l.Offers.List, all: &l.Offers.All, units: l.Offers.Units})
 		}
 	}
 	b.last.txns = choose(offerings)
@@ -73,27 +93,28 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 			t.dropped = true
 		}
 	}
-	if b.favouredIn+1 == seal.Epoch {
-		b.last.favoured = b.favoured
-	}
-	b.hint(seal, offerings, b.last.txns, b.last.favoured)
-	take(offerings)
+	return offerings
 }
 
 // choose drops each transaction that is not wholly offered, and then each that writes what
 // one that is left has checked.
 func choose(offerings []offering) map[wire.Fingerprint]*txn {
-	txns := map[wire.Fingerprint]*txn{}
+	count := 0
+	for i := range offerings {
+		count += len(offerings[i].offers)
+	}
+	const usualParts = 4
+	txns, ofOffers := make(map[wire.Fingerprint]*txn, count/usualParts), make([]*txn, count)
 	var clashes [][2]*txn // each of a checker and a writer
 	var byPart [wire.MaxParts]*txn
 	for i := range offerings {
 		f := &offerings[i]
-		f.txns = make([]*txn, len(f.offers))
+		f.txns, ofOffers = ofOffers[:len(f.offers)], ofOffers[len(f.offers):]
 		for j := range f.offers {
 			o := &f.offers[j]
 			t := txns[o.Fingerprint]
 			if t == nil {
-				t = &txn{missing: int(o.Total), total: int(o.Total)}
+				t = &txn{shards: make([]uint32, 0, min(o.Total, usualParts)), missing: int(o.Total), total: int(o.Total)}
 				txns[o.Fingerprint] = t
 			}
 			if t.missing -= int(o.Here); int(o.Total) != t.total || slices.Contains(t.shards, f.cut.Shard) {

@@ -30,7 +30,7 @@ func TestR22APrimaryIsNotBlamedForSealsThatOthersMissedToo(t *testing.T) {
 				book.HearBacklog(&state, node, &wire.Backlog{WasLate: test.wasLate, Parts: []wire.WaitingPart{{Shard: uint32(node - 1), Work: 2, InRound: true}}}, 0)
 			}
 			seal := &ledger.Seal{Epoch: state.Epoch + 1}
-			book.Choose(&state, seal, nil)
+			book.Choose(&state, seal, nil, nil)
 			book.Calls(seal, 0)
 			state.Epoch++
 			for _, backup := range []wire.Peer{5, 6} {

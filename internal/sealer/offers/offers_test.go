@@ -20,10 +20,11 @@ const shards = 3
 type desk struct {
 	*testing.T
 	offers.Book
-	setup    *committest.Setup
-	units    []commitment.Report // of each shard with 1 in slot 0
-	state    ledger.State
-	foreseen int // cuts that took all their offers
+	setup         *committest.Setup
+	units         []commitment.Report // of each shard with 1 in slot 0
+	state         ledger.State
+	checkedAtSeal int // units
+	foreseen      int // cuts that took all their offers
 }
 
 func newDesk(t *testing.T) *desk {
@@ -122,7 +123,10 @@ func (d *desk) seal(parts string, spoil func(*round)) string {
 	for i := range foreseen {
 		d.Foresee(&d.state, &foreseen[i])
 	}
-	d.Choose(&d.state, &r.seal, func(s *ledger.Shard) bool { return r.granting && s.Shard == 1 })
+	d.Choose(&d.state, &r.seal, func(s *ledger.Shard) bool { return r.granting && s.Shard == 1 }, func(shards []uint32, units [][]commitment.Report) []int {
+		d.checkedAtSeal += len(slices.Concat(units...))
+		return d.setup.Checker.CheckLists(shards, units, rand.NewChaCha8([32]byte{2}))
+	})
 	d.state.Epoch++
 	d.Sealed(d.state.Epoch)
 	fates := make([]string, len(texts))
@@ -287,5 +291,37 @@ func TestACutIsStagedOnlyWithTheOffersThatItsBacklogAnnounces(t *testing.T) {
 	}
 	if d.seal("a1/2 b1/2|a1/2 b1/2 c1/2", nil); d.foreseen != 1 || !d.Foresee(&d.state, cut) {
 		t.Errorf("%d cuts were foreseen, want 1, or offers are still awaited after their seal", d.foreseen)
+	}
+}
+
+// A unit plays no part in an outcome unless it is subtracted. The desk requires that each outcome has the right terms.
+func TestT6NoFalseUnitIsSubtracted(t *testing.T) {
+	spoil := func(shards ...int) func(*round) {
+		return func(r *round) {
+			for _, shard := range shards {
+				slices.Reverse(r.primary[shard].Offers.Units[0].Terms)
+			}
+		}
+	}
+	d := newDesk(t)
+	for i, step := range []struct {
+		parts   string
+		spoil   func(*round)
+		want    string
+		checked int
+	}{
+		{"a1/2 b1/1|a1/2 c1/1", spoil(1), "ab|ac", 0},
+		{"a1/2 b1/1|a1/2 c1/1 d1/2", nil, "ab|ac", 1},
+		// Shard 0 has nothing to subtract until the offers of shard 1 cease to count.
+		{"b1/1 a1/2|c1/1 a1/2 d1/2", spoil(0, 1), "|", 3},
+		// From then on they are checked ahead, so liars cannot delay the seals.
+		{"a1/2 b1/1|a1/2 c1/1", spoil(1), "b|", 0},
+		{"a1/2 b1/1|a1/2 c1/1 d1/2", nil, "ab|ac", 0},
+	} {
+		d.checkedAtSeal = 0
+		d.PretendManyUnits()
+		if got := d.seal(step.parts, step.spoil); got != step.want || d.checkedAtSeal != step.checked {
+			t.Errorf("step %d: got %q after checks of %d units, want %q after %d", i, got, d.checkedAtSeal, step.want, step.checked)
+		}
 	}
 }

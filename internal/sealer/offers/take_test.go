@@ -3,6 +3,7 @@ package offers
 import (
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -27,7 +28,7 @@ func TestT6AnEpochThatDropsTooMuchTakesNothingAndTheNextHasOnlyCalledParts(t *te
 		Judge(lists, nil)
 		b.HearBacklog(state, 1, &wire.Backlog{Room: 100}, 0)
 		seal := &ledger.Seal{Epoch: 1, Cuts: make([]ledger.Cut, 1)}
-		b.Choose(state, seal, func(*ledger.Shard) bool { return false })
+		b.Choose(state, seal, func(*ledger.Shard) bool { return false }, func([]uint32, [][]commitment.Report) []int { return nil })
 		if cut, crowded := seal.Cuts[0], b.Calls(seal, 0)[0].Crowded; (cut.Second != nil) != want || crowded == want || (cut.Favoured.Of(0) > 0) == want {
 			t.Errorf("with %d moves dropped, the cut is %+v, and the next round crowded: %v", dropped, cut, crowded)
 		}

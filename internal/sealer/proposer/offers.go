@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
 	"github.com/shardroot/shardroot/internal/sys/assert"
@@ -45,15 +46,29 @@ func (p *Proposer) checkOffers(done func()) {
 		for _, l := range lists {
 			p.staged().await(l.Shard)
 		}
-		for _, l := range misfits {
-			p.env.Log().Warn("a primary's offers are not those attested, or do not fit their terms",
-				"node", l.By.Node, "shard", l.Shard, "seq", l.Head.Seq)
-		}
+		p.warnOf(misfits)
 		if count >= most {
 			p.checkAt = 0 // More are waiting.
 		}
 		done()
 	})
+}
+
+func (p *Proposer) warnOf(misfits []*offers.List) {
+	for _, l := range misfits {
+		p.env.Log().Warn("a primary's offers are not those attested, or do not fit their terms",
+			"node", l.By.Node, "shard", l.Shard, "seq", l.Head.Seq)
+	}
+}
+
+// choose gives a seal's cuts their second outcomes.
+func (p *Proposer) choose(seal *ledger.Seal) {
+	granting := func(shard *ledger.Shard) bool { return p.config.Failover.Granting(shard, p.env.Now()) }
+	p.warnOf(p.offers.Choose(&p.ledger.State, seal, granting, func(shards []uint32, units [][]commitment.Report) []int {
+		var seed [32]byte
+		_, _ = p.env.Rand().Read(seed[:]) // It never fails.
+		return p.config.Checker.CheckLists(shards, units, rand.NewChaCha8(seed))
+	}))
 }
 
 // callTurns follows the proposal of a seal that was due at dueAt, so a node has its turns before the notice (T10).

@@ -141,7 +141,7 @@ func (p *Proposer) propose(seal *ledger.Seal, o cadence.Outlook) bool {
 	seal.Epoch, seal.JudgedLag, seal.IDSeals = p.ledger.Epoch+1, p.config.Settings.JudgedLag(), p.config.Settings.IDSeals()
 	p.config.Clock.Date(seal, &p.ledger.State, now, o.Backdate)
 	p.config.Complete(seal)
-	p.offers.Choose(&p.ledger.State, seal, func(shard *ledger.Shard) bool { return p.config.Failover.Granting(shard, p.env.Now()) })
+	p.choose(seal)
 	short := p.staged().abridge(seal)
 	if !p.log.Propose(codec.Append(make([]byte, 0, (1+len(short.Cuts))*usualCutBytes), &ledger.Entry{Seal: short})) {
 		return false

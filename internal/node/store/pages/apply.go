@@ -39,7 +39,7 @@ type Aids struct {
 // ApplyWith is Apply with aids, and for a batch of format 4 with its parts. It splits and merges the
 // pages that those would write, which later formats leave to [Trial.Arrange].
 func (s *Memory) ApplyWith(aids *Aids, v *Version, seq uint64, writes []wire.Write, parts []wire.Txn) (*Version, []bool, error) {
-	how, all := manner{visitsFrom: len(writes), aids: aids, makesMultiproof: aids.WantsMultiproof}, withVisits(writes, parts)
+	how, all := manner{visitsFrom: len(writes), aids: aids, makesMultiproof: aids.WantsMultiproof}, withVisits(writes, parts, func([]byte) bool { return true })
 	if !how.makesMultiproof {
 		how.given.rest = aids.Given
 	}

@@ -2,6 +2,8 @@ package pages
 
 import (
 	"bytes"
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -9,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/node/store/state"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file applies the parts that are offered, on the guess that all will be taken. It notes how far
@@ -21,86 +24,114 @@ type Move struct {
 }
 
 type guess struct {
-	// The n'th part on each page goes in the n'th round, so that every round hashes its pages side by side.
-	rounds []round
-	pages  map[int]guessedPage // by place in key order
+	offered []offeredOp
+	pages   []guessedPage // those of the keys, in order
 
 	version *Version
 	moves   [][]Move // of each part
 }
 
-type round struct {
-	writes  []wire.Write
-	touches []touch
-}
-
-type touch struct {
-	part int
-	slot uint32
+// An offeredOp is a put or a delete. The n'th part on each page goes in the n'th round, so that every round hashes its pages side by side.
+type offeredOp struct {
+	*wire.Op
+	part, round, key int32
 }
 
 type guessedPage struct {
-	parts int
-	added int // records, less those that were deleted
+	slot        uint32
+	parts, last int32 // how many write it, and the newest of those
+	added       int   // records, less those that were deleted
 }
 
-// Page returns the place in key order of the arranged page that holds a key, and by how many records the offered parts make it grow.
-func (t *Trial) Page(key []byte) (place, added int) {
-	place = t.arranged.PageOf(key)
-	return place, t.guess.pages[place].added
-}
-
-// Offer adds the i'th part to the guess. It must write no key of an earlier one.
-func (t *Trial) Offer(i int, part *wire.Txn) {
-	g, own, last := &t.guess, part.Own(), -1
+// Page returns the number of the arranged page that has a key, which is less than Keys, and by how many records the offered parts make it grow.
+func (t *Trial) Page(key int) (page, added int) {
+	g, dir := &t.guess, t.arranged.Dir()
 	if g.pages == nil {
-		g.pages = make(map[int]guessedPage, len(t.found))
-	}
-	for k := range own {
-		if own[k].Kind == wire.OpCheck {
-			continue
-		}
-		place := t.arranged.PageOf(own[k].Key)
-		p := g.pages[place]
-		if place != last {
-			if p.parts++; p.parts > len(g.rounds) {
-				g.rounds = append(g.rounds, round{writes: make([]wire.Write, 0, len(t.found)>>min(2*len(g.rounds), 32))})
+		g.pages, g.offered = make([]guessedPage, 0, len(t.found)), make([]offeredOp, 0, len(t.found))
+		for i, place := 0, -1; i < len(t.found); i++ {
+			if next := dir.FindFrom(max(0, place), t.found[i].Key); next != place {
+				place, g.pages = next, append(g.pages, guessedPage{slot: dir.Slot(next)})
 			}
-			g.rounds[p.parts-1].touches = append(g.rounds[p.parts-1].touches, touch{i, t.arranged.Dir().Slot(place)})
+			t.found[i].page = int32(len(g.pages) - 1)
 		}
-		if !t.find(own[k].Key).Deleted {
-			p.added--
-		}
-		if own[k].Kind == wire.OpPut {
-			p.added++
-		}
-		g.rounds[p.parts-1].writes = appendWrites(g.rounds[p.parts-1].writes, own[k:k+1])
-		g.pages[place], last = p, place
 	}
+	return int(t.found[key].page), g.pages[t.found[key].page].added
 }
+
+// Offer adds a put or a delete of the i'th part to the guess, given the number of its key. No earlier one may have that key.
+func (t *Trial) Offer(i int, op *wire.Op, key int) {
+	page, _ := t.Page(key)
+	p := &t.guess.pages[page]
+	if p.parts == 0 || p.last != int32(i) {
+		p.parts, p.last = p.parts+1, int32(i)
+	}
+	if !t.found[key].Deleted {
+		p.added--
+	}
+	if op.Kind == wire.OpPut {
+		p.added++
+	}
+	t.guess.offered = append(t.guess.offered, offeredOp{op, int32(i), p.parts, int32(key)})
+}
+
+var roundWrites spare.List[[]wire.Write]
 
 // Guess returns the version in which all the offered parts are taken, and the moves of each part.
 func (t *Trial) Guess() (*Version, [][]Move, error) {
-	g, v := &t.guess, t.arranged
-	all, moves := &state.Delta{Seq: t.from.Seq() + 1, Below: t.from.Top()}, make([][]Move, len(t.Met))
-	for _, r := range g.rounds {
-		next, _, err := t.memory.apply(v, all.Seq, r.writes, manner{visitsFrom: len(r.writes), keepsFences: true, guesses: true})
-		if err != nil {
+	g, v, writes := &t.guess, t.arranged, roundWrites.Get()
+	defer roundWrites.Put(writes)
+	slices.SortFunc(g.offered, func(a, b offeredOp) int { return cmp.Or(int(a.round-b.round), int(a.key-b.key)) })
+	all, moves, room := &state.Delta{Seq: t.from.Seq() + 1, Below: t.from.Top()}, make([][]Move, len(t.Met)), make([]Move, len(t.Met))
+	changes, changed := make([]*rows.Change, len(t.found)), 0 // by key
+	for round := range chunkBy(g.offered, func(op offeredOp) int32 { return op.round }) {
+		*writes = (*writes)[:0]
+		for _, op := range round {
+			*writes = append(*writes, wire.Write{Key: op.Key, Value: op.Value, Delete: op.Kind == wire.OpDelete})
+		}
+		next, _, err := t.memory.apply(v, all.Seq, *writes, manner{visitsFrom: len(round), keepsFences: true, guesses: true})
+		if clear(*writes); err != nil {
 			return nil, nil, err
 		}
-		for _, touched := range r.touches {
-			if before, by := v.Values().Get(touched.slot), next.Values().Get(touched.slot); by != before {
-				moves[touched.part] = append(moves[touched.part], Move{touched.slot, *by.Sub(&by, &before)})
+		for ops := range chunkBy(round, func(op offeredOp) int32 { return t.found[op.key].page }) {
+			part, slot := ops[0].part, g.pages[t.found[ops[0].key].page].slot
+			if before, by := v.Values().Get(slot), next.Values().Get(slot); by != before {
+				if moves[part] == nil {
+					moves[part] = room[part : part : part+1] // Most parts have only one.
+				}
+				moves[part] = append(moves[part], Move{slot, *by.Sub(&by, &before)})
 			}
 		}
 		d := next.Top().Delta()
-		v, all.Changes, all.GarbageBytes = next, append(all.Changes, d.Changes...), all.GarbageBytes+d.GarbageBytes
+		for i := range d.Changes {
+			for !bytes.Equal(round[0].Key, d.Changes[i].Key) {
+				round = round[1:]
+			}
+			changes[round[0].key] = &d.Changes[i]
+		}
+		v, changed, all.GarbageBytes = next, changed+len(d.Changes), all.GarbageBytes+d.GarbageBytes
 	}
-	if len(g.rounds) > 1 {
-		slices.SortFunc(all.Changes, func(a, b rows.Change) int { return bytes.Compare(a.Key, b.Key) })
+	all.Changes = slices.Grow(all.Changes, changed)
+	for _, c := range changes {
+		if c != nil {
+			all.Changes = append(all.Changes, *c)
+		}
 	}
 	*g = guess{version: t.after(all, v.Values(), v.Totals()), moves: moves}
 	return g.version, moves, nil
+}
+
+// chunkBy yields the runs of ops that agree in something.
+func chunkBy(ops []offeredOp, of func(offeredOp) int32) iter.Seq[[]offeredOp] {
+	return func(yield func([]offeredOp) bool) {
+		for start, end := 0, 1; start < len(ops); start, end = end, end+1 {
+			for end < len(ops) && of(ops[end]) == of(ops[start]) {
+				end++
+			}
+			if !yield(ops[start:end]) {
+				return
+			}
+		}
+	}
 }
 
 // after returns the version that some parts make. If they change no record, the pages stay as

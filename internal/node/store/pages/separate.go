@@ -43,14 +43,14 @@ func fencesBetween(v *Version, parts []wire.Txn) (fences [][]byte) {
 func (s *Memory) separate(v *Version, parts []wire.Txn) (*Version, error) {
 	// Pages that are never written again stay sparse. So the shard may have only as many as would be half full, and one batch's worth.
 	slots, halfFull := s.params.Slots(), int(2*v.Totals().Records)/s.pageRecords
-	fences, spare := fencesBetween(v, parts), min(slots-slots/freePart-1, halfFull+wire.MaxParts)-v.Dir().Len()
-	if len(fences) == 0 || spare <= 0 {
+	fences, room := fencesBetween(v, parts), min(slots-slots/freePart-1, halfFull+wire.MaxParts)-v.Dir().Len()
+	if len(fences) == 0 || room <= 0 {
 		return v, nil
-	} else if len(fences) > spare {
-		for i := range spare {
-			fences[i] = fences[(i+1)*len(fences)/(spare+1)]
+	} else if len(fences) > room {
+		for i := range room {
+			fences[i] = fences[(i+1)*len(fences)/(room+1)]
 		}
-		fences = fences[:spare]
+		fences = fences[:room]
 	}
 	b, free := s.newApplication(v, v.Seq()+1), freeSlots{dir: v.Dir()}
 	defer b.end()

@@ -3,7 +3,9 @@ package pages
 import (
 	"bytes"
 	"slices"
+	"sort"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/node/store/state"
@@ -12,12 +14,12 @@ import (
 // This file tries the parts of transactions, which changes no record, and takes them. No page is split or merged while
 // they are taken, so each moves only the slots of its own pages. guess.go applies them ahead of the seal.
 
-// withVisits returns the writes, and then a visit for each key that the parts would write.
-func withVisits(writes []wire.Write, parts []wire.Txn) []wire.Write {
+// withVisits returns the writes, and then a visit for each key that the parts would write, if that is wanted.
+func withVisits(writes []wire.Write, parts []wire.Txn, wanted func(key []byte) bool) []wire.Write {
 	all := slices.Clip(writes)
 	for i := range parts {
 		for _, op := range parts[i].Own() {
-			if op.Kind != wire.OpCheck {
+			if op.Kind != wire.OpCheck && wanted(op.Key) {
 				all = append(all, wire.Write{Key: op.Key, Delete: op.Kind == wire.OpDelete})
 			}
 		}
@@ -43,11 +45,12 @@ type found struct {
 	rows.Change
 	recordBytes, garbageBytes int64
 	pageRecords               int32
+	page                      int32 // the number of its arranged page among those of the keys, once there is a guess
 }
 
 // Try reads the pages that parts name, and tests their conditions.
 func (s *Memory) Try(v *Version, parts []wire.Txn) (*Trial, error) {
-	var keys [][]byte
+	keys := make([][]byte, 0, len(parts))
 	for i := range parts {
 		own := parts[i].Own()
 		for k := range own {
@@ -74,10 +77,10 @@ func (t *Trial) read(keys [][]byte) error {
 	v := t.from
 	places := make([]int, len(keys))
 	for i, key := range keys {
-		var err error
-		if places[i], err = v.Find(key); err != nil {
-			return err
+		if lo, hi := v.Range(); !page.Within(key, lo, hi) {
+			return v.Errorf("a part has a key outside the shard's range")
 		}
+		places[i] = v.Dir().FindFrom(places[max(0, i-1)], key)
 	}
 	b := t.memory.newApplication(v, v.Seq())
 	defer b.end()
@@ -104,8 +107,16 @@ func (t *Trial) read(keys [][]byte) error {
 	return nil
 }
 
+// Keys returns how many keys the parts name.
+func (t *Trial) Keys() int { return len(t.found) }
+
+// Key returns the number of a key among those, and whether it is one of them.
+func (t *Trial) Key(key []byte) (number int, named bool) {
+	return sort.Find(len(t.found), func(i int) int { return bytes.Compare(key, t.found[i].Key) })
+}
+
 func (t *Trial) find(key []byte) *found {
-	i, _ := slices.BinarySearchFunc(t.found, key, func(f found, key []byte) int { return bytes.Compare(f.Key, key) })
+	i, _ := t.Key(key)
 	return &t.found[i]
 }
 
@@ -126,10 +137,13 @@ func (t *Trial) Arrange(parts []wire.Txn, favoured int) error {
 		return nil
 	}
 	v, most := t.from, int32(t.memory.pageRecords)
-	visits := withVisits(nil, parts)
-	if !slices.ContainsFunc(visits, func(w wire.Write) bool { return w.Delete }) { // Most pages are then known not to be due.
-		visits = slices.DeleteFunc(visits, func(w wire.Write) bool { n := t.find(w.Key).pageRecords; return most/4 < n && n <= most })
-	}
+	deletes := slices.ContainsFunc(parts, func(p wire.Txn) bool {
+		return slices.ContainsFunc(p.Own(), func(op wire.Op) bool { return op.Kind == wire.OpDelete })
+	})
+	visits := withVisits(nil, parts, func(key []byte) bool {
+		n := t.find(key).pageRecords
+		return deletes || n <= most/4 || n > most // Otherwise the page is known not to be due.
+	})
 	next, _, err := t.memory.apply(v, v.Seq()+1, visits, manner{})
 	if err != nil {
 		return err
