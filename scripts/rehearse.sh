@@ -11,13 +11,14 @@ scripts=$(dirname "$0")
 : "${NODES:=400}" "${MACHINES:=20}" "${LOADS:=2}" "${PHASE:=30}" "${BENCH_FLAGS:=}" "${SEALER_FLAGS:=--cores 2 --memory 1GiB}"
 : "${SHARDS:=$((NODES * 8192 / 30000))}" "${RATES:=$((NODES * 226800 / 30000))}"
 export PROGRAM NODES SHARDS RATES SEED=$$ MAX_SHARDS=$SHARDS SHARD_NUMBERS=$SHARDS RECORDS=$((SHARDS * 490)) SLOTS=${SLOTS:-256} PAGE_RECORDS=12 MEMORY=200MiB
-export DURATION=$((5 * PHASE))s SEALER_HOSTS="127.2.0.1 127.2.0.2 127.2.0.3 127.2.0.4 127.2.0.5"
+SEALER_HOSTS=$(seq -s " " -f 127.2.0.%g "${SEALERS:-5}")
+export DURATION=$((5 * PHASE))s SEALER_HOSTS
 
 work=$(mktemp -d)
 declare -A group_of
 step() { "$scripts/machines.sh" small "$@"; }
 # Each machine is a session, which holds all its processes.
-signal() { for host in "${@:2}"; do pkill "-$1" -s "${group_of[$host]}" || true; done; }
+signal() { pkill "-$1" -s "$(for host in "${@:2}"; do echo "${group_of[$host]}"; done | paste -sd,)" || true; }
 start() {
 	for host; do
 		flags=
