@@ -26,7 +26,7 @@ const (
 	minPatience = time.Second
 	maxPatience = 4 * time.Second
 	// A crowd's moves would take two cores of each sealer, just when all are starting. So a node that has no sign that others get
-	// notices stays lingerStep longer at a home that is up, for each lingerNodes before it (journal/ten-thousand-nodes.md).
+	// notices stays lingerStep longer at a home that is up, for each lingerNodes before it (journal/thirty-thousand-nodes.md).
 	lingerStep, lingerNodes = 128 * time.Millisecond, 128
 	// A node that is away from its own sealer calls on it every so many epochs,
 	// and goes back when it answers. Otherwise the quickest would gather them all.
