@@ -33,6 +33,9 @@ const (
 	maxRestingWrites, maxRestingBytes = 256, 128 << 10
 	// A lane is steady if its last steadyWrites or so have come less than steadyGap apart.
 	steadyWrites, steadyGap = 16, 50 * time.Millisecond
+	// One with fewer, but two or more in a round, is thin. Its margin varies thinSpread times as much, since
+	// the messages of a thousand such publishers would otherwise reach the node together.
+	thinSpread = 5
 
 	// maxIDEpochLag is by how many epochs a request id may be old when it is first sent.
 	maxIDEpochLag = 2
@@ -188,13 +191,25 @@ func (l *lane) ripeAt(wide bool) time.Duration {
 	}
 	deadline, rests := l.deadlineFor(since, wide)
 	switch {
-	case !rests || !wide && !steady || l.stream.narrowBytes > 0:
+	case !rests || l.stream.narrowBytes > 0 || !wide && !steady && 2*l.meanGap > l.stream.roundGap:
 		return lingered
+	case !wide && !steady:
+		return l.thinRipeAt(deadline)
 	case steady && deadline-since <= longRest:
 		return deadline
 	}
 	// The few writes of many publishers would be a burst for the node if all came at the deadline.
 	return max(lingered, since+(deadline-since)*3/4)
+}
+
+// thinRipeAt has a thin lane send one message for each round, given the deadline of the first that its writes can make.
+// They try for that one, however near it is, unless it has had its message (journal/many-publishers.md).
+func (l *lane) thinRipeAt(deadline time.Duration) time.Duration {
+	own := deadline - (thinSpread-1)*(l.margin-restMargin)
+	if l.stream.usedAt >= own {
+		own += l.stream.roundGap
+	}
+	return own
 }
 
 // deadlineFor returns when the writes that have waited since a time should leave for the first round that they can

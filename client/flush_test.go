@@ -51,7 +51,7 @@ func restingNode(lanes int, every, toldBefore time.Duration) (messages int, miss
 		w.lane(fmt.Sprint(i)).stream = &stream{conn: io.Discard, credit: 1 << 30, roundTrip: roundTrip, roundGap: gap}
 	}
 	l := w.lane("0")
-	l.margin = restMargin * 3 / 2
+	l.margin, l.meanGap = restMargin*3/2, every
 	for began := remote.Now(); remote.Now() < began+10*gap; time.Sleep(time.Millisecond) {
 		at := remote.Now()
 		if untilRound := gap - at%gap; untilRound == toldBefore && toldBefore < gap/10 {
@@ -79,9 +79,11 @@ func TestARestingNodeGetsFewMessagesAndNoWriteMissesItsRound(t *testing.T) {
 		mostMessages int // for each round
 		mostMissedBy time.Duration
 	}{
-		"one of a few nodes":       {3, 5 * ms, 5, 2 * minLinger},
-		"one of many":              {wideLanes + 1, 5 * ms, 2, maxLinger + 20*ms},
-		"one of many, seldom used": {wideLanes + 1, 100 * ms, 3, maxLinger + 20*ms},
+		"one of a few nodes":        {3, 5 * ms, 5, 2 * minLinger},
+		"one of a few, little used": {3, 100 * ms, 1, 200 * ms},
+		"one of a few, seldom used": {3, 700 * ms, 2, 0},
+		"one of many":               {wideLanes + 1, 5 * ms, 2, maxLinger + 20*ms},
+		"one of many, seldom used":  {wideLanes + 1, 100 * ms, 3, maxLinger + 20*ms},
 	} {
 		for _, toldBefore := range []time.Duration{900 * ms, 200 * ms, 80 * ms} {
 			synctest.Test(t, func(t *testing.T) {
@@ -90,6 +92,18 @@ func TestARestingNodeGetsFewMessagesAndNoWriteMissesItsRound(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAThinLanesFirstWriteTriesForARoundHoweverNear(t *testing.T) {
+	const ms = time.Millisecond
+	l := &lane{stream: &stream{roundGap: time.Second}, margin: 2 * restMargin, meanGap: 200 * ms}
+	l.noteRest(time.Second, 0)
+	if l.add(&pending{}, 990*ms); l.ripeAt(false) > 990*ms {
+		t.Errorf("the first write for the round at 1 s waits until %v", l.ripeAt(false))
+	}
+	if l.stream.usedAt = 900 * ms; l.ripeAt(false) < time.Second || l.ripeAt(false) > 2*time.Second-l.margin {
+		t.Errorf("after a message for that round, it waits until %v, and not for the next", l.ripeAt(false))
 	}
 }
 
