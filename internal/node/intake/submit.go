@@ -41,7 +41,7 @@ func (in *Intake) submit(r *request) {
 		}
 		return
 	}
-	if company := in.lobby.enter(r); company != nil {
+	if company := in.lobby.enter(r, in.env.Now()); company != nil {
 		in.signatures.screen(company)
 		in.env.Post(func() { in.take(company) })
 	}
