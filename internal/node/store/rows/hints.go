@@ -23,8 +23,9 @@ import (
 // HintSuffix ends the name of a hint file. Like a table's, that name says where the index is.
 const HintSuffix = ".hint"
 
-// A hint file is due once the log has grown by as much as it would hold, and by hintSegments.
-const hintSegments = 4
+// A hint file is due once the log has grown by as much as it would hold, by hintSegments, and by one
+// part in replayShare of Options.MemoryBytes. A node with much memory has the cores to replay that in a second or two.
+const hintSegments, replayShare = 4, 2
 
 // hints is the index of a hint file.
 type hints struct {
@@ -165,7 +166,8 @@ func (db *DB) WantHints() { db.hinting.wanted.Store(true) }
 func (db *DB) hintsAreDue() bool {
 	_, logBytes := db.log.Oldest()
 	sizeBytes := db.pendingMemoryBytes.Load() + db.spillBytes.Load()
-	grown := logBytes-db.log.BytesBefore(db.hinting.from) >= max(sizeBytes, hintSegments*SegmentBytes(db.options.MemoryBytes))
+	dueBytes := max(sizeBytes, hintSegments*SegmentBytes(db.options.MemoryBytes), db.options.MemoryBytes/replayShare)
+	grown := logBytes-db.log.BytesBefore(db.hinting.from) >= dueBytes
 	return (grown || db.hinting.wanted.Load()) && !db.log.Unsettled() &&
 		db.dir.FreeBytes() > 2*sizeBytes+db.ReserveBytes()+db.options.ScarceBytes &&
 		// The log does not have the rows that an amendment has made.
