@@ -29,7 +29,7 @@ import (
 func BenchmarkSeal(b *testing.B) {
 	for _, nodes := range []int{246, 10000, 30000} {
 		b.Run(fmt.Sprintf("nodes=%d", nodes), func(b *testing.B) {
-			f := newFleet(b, newRegistry(b, scheme.Shape{Top: []int{32, 24, 16}, Lower: []int{2}}, 5, nodes, 8192))
+			f := newFleet(b, newRegistry(b, scheme.Shape{Top: []int{24, 23, 23}, Lower: []int{2}}, 5, nodes, 8192))
 			for !f.led() {
 				f.epoch(false)
 			}

@@ -44,8 +44,8 @@ func TestAFounderChoosesTheShardNumbers(t *testing.T) {
 			t.Fatalf("%d numbers got the shape %v (%v)", numbers, shape, err)
 		}
 	}
-	spec.ShardNumbers = 320
-	if key, err := Create(t.Context(), t.TempDir(), spec, nil); err != nil || key.Params().Shards() != 320 {
-		t.Errorf("got the key %v (%v), want one of 320 numbers", key, err)
+	spec.ShardNumbers = 324
+	if key, err := Create(t.Context(), t.TempDir(), spec, nil); err != nil || key.Params().Shards() != 324 {
+		t.Errorf("got the key %v (%v), want one of 324 numbers", key, err)
 	}
 }

@@ -23,7 +23,7 @@ type fullScale struct {
 
 func newFullScale(b *testing.B, lower ...int) fullScale {
 	b.Helper()
-	params := scheme.Params{Shape: scheme.Shape{Top: []int{32, 24, 16}, Lower: lower}}
+	params := scheme.Params{Shape: scheme.Shape{Top: []int{24, 23, 23}, Lower: lower}}
 	secrets, err := setup.NewSecrets(params.Shape)
 	if err != nil {
 		b.Fatal(err)

@@ -16,7 +16,8 @@ func TestShapeFor(t *testing.T) {
 		shards, slots int
 		want          Shape
 	}{
-		{8192, 4096, Shape{[]int{32, 24, 16}, []int{16, 16, 16}}},
+		{8192, 4096, Shape{[]int{24, 23, 23}, []int{16, 16, 16}}},
+		{512, 256, Shape{[]int{28, 28}, []int{16, 16}}},
 		{16, 512, Shape{[]int{8, 16}, []int{2, 16, 16}}},
 		{1, 1, Shape{[]int{32}, []int{2}}},
 	} {

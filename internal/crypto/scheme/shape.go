@@ -52,17 +52,15 @@ func (s Shape) WithShards(numbers int) (Shape, error) {
 	return Shape{Top: radicesFor(numbers, MaxRadix), Lower: s.Lower}, nil
 }
 
-// radicesFor returns the fewest radices, none above limit, whose product is at
-// least n. It keeps the last of them at cheapRadix where it can.
+// radicesFor returns the fewest radices, none above limit, whose product is at least n. All but the first are
+// cheapRadix, or else they are as even as can be, since every opening pays for the largest (journal/curve-costs.md).
 func radicesFor(n, limit int) []int {
 	radices := []int{cheapRadix}
 	for room := limit; room < n; room *= limit {
 		radices = append(radices, cheapRadix)
 	}
-	for i := 0; product(radices) < n; {
-		if radices[i] += cheapRadix / 2; radices[i] == limit {
-			i++
-		}
+	for i := 0; product(radices) < n; i++ {
+		radices[i%len(radices)]++
 	}
 	rest := product(radices[1:])
 	radices[0] = max(2, (n+rest-1)/rest)
