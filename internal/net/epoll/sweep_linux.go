@@ -14,9 +14,10 @@ const (
 	// sweepInterval is the longest that a message waits unread.
 	sweepInterval = 25 * time.Millisecond
 	// Sweeps begin once crowdMessages have come within crowdTime, which is eight for
-	// each sweep, and end when fewer than half as many do.
+	// each sweep, and end when fewer than half as many do, mostLulls times in a row. A crowd's messages come once in each round.
 	crowdTime     = 20 * sweepInterval
 	crowdMessages = 160
+	mostLulls     = 3
 	// A reader whose deadline is nearer than this waits in Go's poller, which keeps it exactly.
 	nearDeadline = 4 * crowdTime
 	// patientRun keeps a socket from changing pollers with every other message.
@@ -38,6 +39,7 @@ type sweep struct {
 	poller     *Poller
 	sockets    map[int32]*sweptSocket
 	lastNumber int32
+	lulls      int
 }
 
 // A sweptSocket is a Socket whose one reader may wait for a Sweeper.
@@ -119,7 +121,10 @@ func (s *Sweeper) look(w *sweep, room []Event) (crowded bool) {
 	if time.Since(s.since) < crowdTime {
 		return true
 	}
-	if crowded, s.messages, s.since = s.messages >= crowdMessages/2, 0, time.Now(); !crowded {
+	if w.lulls++; s.messages >= crowdMessages/2 {
+		w.lulls = 0
+	}
+	if crowded, s.messages, s.since = w.lulls < mostLulls, 0, time.Now(); !crowded {
 		s.sweep.Store(nil)
 	}
 	for _, c := range w.sockets {
