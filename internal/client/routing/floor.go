@@ -45,11 +45,11 @@ func (f *shardFloor) raise(key []byte, epoch uint64) {
 }
 
 func (f *shardFloor) raiseByRead(key []byte, epoch uint64) {
-	if byStrip := f.byStrip.Load(); byStrip != nil && f.byKey.Load() != nil {
-		Raise(&f.newest, epoch)
-		Raise(byStrip.of(key), epoch)
-	} else {
+	if byStrip, byKey := f.byStrip.Load(), f.byKey.Load(); byStrip == nil || byKey == nil {
 		f.raise(key, epoch)
+	} else if Raise(&f.newest, epoch); byKey.of(key).Load() < epoch {
+		// A read that a write has taken to that epoch may have had its page fetched ahead of the others.
+		Raise(byStrip.of(key), epoch)
 	}
 }
 

@@ -69,6 +69,9 @@ func TestAReadRaisesTheFloorOfItsStripAloneAndNoNewStripsLowerOne(t *testing.T) 
 	if !h.AheadOfCache([]byte{0}) || h.AheadOfCache([]byte{1}) {
 		t.Error("want only the written key to be ahead of its cache")
 	}
+	if h.floor.raiseByRead([]byte{0}, 8); h.floor.of([]byte{1}) != 7 {
+		t.Error("a read of the written key took its whole strip ahead")
+	}
 	var read [256]uint64
 	for epoch := range uint64(2000) {
 		key := byte(random.Uint32())

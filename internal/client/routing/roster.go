@@ -57,6 +57,8 @@ type roster struct {
 	fences fences
 	// warmAt is when the caches that serve will have fetched their pages.
 	warmAt int64
+	// former, until then, is the last roster from before the shard split, or its caches changed.
+	former *roster
 }
 
 // stripOf returns key's place among the parts of equal load in which the keys are cut. A cache has two.
@@ -106,6 +108,28 @@ func (r *roster) able(strip int) (first, second *remote.Node) {
 	return r.nearby(strip, 0), r.nearby(strip, 1)
 }
 
+// pair is able for a key. While the caches fetch the pages that a change has given them, the key's former owner comes first.
+func (r *roster) pair(key []byte, strip int) (first, second *remote.Node) {
+	first, second = r.able(strip)
+	if r.former != nil {
+		if n, _ := r.former.able(r.former.stripOf(key)); n != first && !failed(n) && slices.Contains(r.serving, n) {
+			return n, first
+		}
+	}
+	return first, second
+}
+
+// follow has r keep to the owners of an earlier roster for warmTime, if they were others.
+func (r *roster) follow(old *roster, at int64) {
+	switch {
+	case old == nil || !old.wide || !r.wide:
+	case old.former != nil && r.cold(at):
+		r.former = old.former
+	case old.of != r.of && old.fences != nil && at < old.until+int64(warmTime) && !slices.Equal(old.serving, r.serving):
+		r.former, r.warmAt = &roster{serving: old.serving, wide: true, fences: old.fences}, at+int64(warmTime)
+	}
+}
+
 // nearer returns a cache within reach of a strip that may take the reads of one that is far, or nil.
 func (r *roster) nearer(strip int, than *remote.Node, at int64) *remote.Node {
 	for i := 0; i < reach && r.wide && !r.cold(at) && slices.Contains(r.far, than); i++ {
@@ -131,7 +155,7 @@ func (r *roster) keepsUp(n *remote.Node, at int64) bool {
 	return !r.wide || n.Backlog() < remote.ShortQueue && n.Load(time.Duration(at)) < 2*lagMargin
 }
 
-// cold reports whether the shard has only just got its caches.
+// cold reports whether the shard has only just got its caches, or has split.
 func (r *roster) cold(at int64) bool { return r.shares == nil && at < r.warmAt }
 
 // rosterAt returns the roster of a route that has holders.
@@ -188,6 +212,7 @@ func (r *Route) rosterAt(at int64) *roster {
 	} else if f := r.strips.fences.Load(); f != nil && f.suit(r.spreadOf().latest(), len(fresh.serving)) {
 		fresh.fences = *f
 	}
+	fresh.follow(old, at)
 	r.roster.Store(fresh)
 	return fresh
 }
@@ -219,7 +244,7 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 			order = append(order, n)
 		}
 	}
-	first, second := roster.able(strip)
+	first, second := roster.pair(key, strip)
 	if n := roster.nearer(strip, first, at); n != nil {
 		first, second = n, first
 	}
@@ -262,9 +287,9 @@ func (r *Route) sparingMembers(order []*remote.Node) []*remote.Node {
 	return order[:2]
 }
 
-// Spares reports whether a read that a cache has kept for some time is not to go to n as well. Caches are mostly late together,
+// Spares reports whether a read of key that a cache has kept for some time is not to go to n as well. Caches are mostly late together,
 // because the members are. Each read that fell on those would make them later, and so bring more (journal/turning-hot.md).
-func (r *Route) Spares(n *remote.Node, kept time.Duration) bool {
+func (r *Route) Spares(key []byte, n *remote.Node, kept time.Duration) bool {
 	if !r.cached || len(r.Holders) == 0 {
 		return false
 	}
@@ -278,7 +303,7 @@ func (r *Route) Spares(n *remote.Node, kept time.Duration) bool {
 		return false
 	case slices.Contains(roster.members, n):
 		return kept < patience || n.Backlog() >= memberReads
-	case roster.cold(at) && kept > 0 && kept < leaveTime:
+	case (roster.cold(at) || r.AheadOfCache(key)) && kept > 0 && kept < leaveTime: // Any other would wait for the same pages.
 		return true
 	}
 	return kept > 0 && kept < 2*patience && !roster.keepsUp(n, at)
@@ -298,7 +323,7 @@ func (r *Route) Relief(key []byte, epoch httpwire.Optional, from *remote.Node) *
 	}
 	roster := r.rosterAt(at)
 	strip, holders := roster.stripOf(key), min(reach, len(roster.serving))
-	first, second := roster.able(strip)
+	first, second := roster.pair(key, strip)
 	if roster.wide && slices.Contains(roster.members, from) {
 		return first
 	} else if epoch.Set {

@@ -248,8 +248,9 @@ func readsBeside(t *testing.T, r *Route, keep time.Duration, keeps func(holder i
 		order := r.sparingMembers(r.readOrder([]byte{byte(key)}, httpwire.Optional{}, k.KeyPace))
 		reads.Go(func() {
 			err := asking.Ask[int]{
-				Pace: k.HotKeyPace, Subject: r.SubjectOf([]byte{byte(key)}), Spares: r.Spares,
-				Nodes: func(int) []*remote.Node { return order },
+				Pace: k.HotKeyPace, Subject: r.SubjectOf([]byte{byte(key)}),
+				Spares: func(n *remote.Node, kept time.Duration) bool { return r.Spares([]byte{byte(key)}, n, kept) },
+				Nodes:  func(int) []*remote.Node { return order },
 				Fetch: func(ctx context.Context, n *remote.Node) (*int, error) {
 					holder := slices.Index(r.Holders, n)
 					if holder < testMembers {
@@ -324,6 +325,29 @@ func TestReadsThatWaitForOneCacheLeaveTurnsForTheOthers(t *testing.T) {
 	if begun[128] < 1000 {
 		t.Errorf("beside %d reads that wait for the first cache, %d of another's could begin", begun[0], begun[128])
 	}
+}
+
+func TestKeysStayWithTheirFormerOwnersJustAfterASplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		const caches, at = 13, 110
+		whole, strips := hotRoute(caches, caches), fences{}
+		for key := 1; key < testKeys; key++ {
+			strips = append(strips, []byte{byte(key)})
+		}
+		whole.strips.fences.Store(&strips)
+		firstAsked(whole, 0)
+		half := &Route{cached: true, members: testMembers, Hi: []byte{at}, Holders: whole.Holders[:testMembers+7], History: new(History)}
+		half.inherit(whole)
+		for _, owner := range []func(key int) int{func(key int) int { return key * caches / testKeys }, func(key int) int { return key * 7 / at }} {
+			for key := range at {
+				if got, want := firstAsked(half, key), testMembers+owner(key); got != want {
+					t.Fatalf("key %d went to holder %d, want %d", key, got, want)
+				}
+			}
+			time.Sleep(warmTime)
+		}
+	})
 }
 
 func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {

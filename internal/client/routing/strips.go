@@ -75,9 +75,10 @@ func (f fences) suit(sample [][]byte, n int) bool {
 	return len(f)+1 >= n && most < len(sample) && float64(most) <= mean+chance+max(mean/2, skewShare*float64(len(sample)))
 }
 
-// inherit has the half of a split go on from the floors of the whole, and by its strips until it has its own.
+// inherit has the half of a split go on from the floors and the roster of the whole, and by its strips until it has its own.
 func (r *Route) inherit(was *Route) {
 	r.floor.inherit(&was.floor)
+	r.roster.Store(was.roster.Load())
 	if f := was.strips.fences.Load(); f != nil {
 		r.strips.fences.Store(fencesWithin(*f, r.Lo, r.Hi))
 	}

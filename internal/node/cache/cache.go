@@ -183,14 +183,29 @@ func (c *Cache) shardFor(state *wire.ShardState) *Shard {
 	case old.Shard == s.Shard && bytes.Equal(old.Hi, s.Hi):
 		s.Traffic, s.following = old.Traffic, old.following
 		if !slices.Equal(old.Caches, s.Caches) {
-			s.staleFences, s.missedStrips, s.filled = true, 0, false
+			s.staleFences = true
+			c.succeed(s, old)
 		}
 	default:
+		c.succeed(s, old)
 		if s.latest = old.latest; old.fences != nil {
 			s.setFences(old.fences)
 		}
 	}
 	return s
+}
+
+// succeed readies s for other keys than old had. Clients keep to the former owners for a few seconds, in which the
+// new ones fetch their pages. A new home takes its own from the former home, since the members are busy with the split.
+func (c *Cache) succeed(s, old *Shard) {
+	s.former, s.formerUntil = formerHomes{old.homeList, old.fences}, c.env.Now()+formerTime
+	since, followed := c.ago(followedEpochs), 0
+	for _, st := range append([]*state{old.latest}, old.earlier...) {
+		followed = max(followed, len(slices.DeleteFunc(slices.Clone(st.list()), func(e *entry) bool { return e.read.Load() < since })))
+	}
+	if s.missedStrips, s.filled, s.namedAt = 0, false, 0; followed >= homeMisses {
+		s.missedStrips = homeMisses
+	}
 }
 
 // sealed moves s to its cut at an epoch.
@@ -260,7 +275,9 @@ func (c *Cache) follow(s *Shard, to *state, pages pageList) {
 	count, since := 0, c.ago(followedEpochs)
 	end := func() {
 		if count > 0 {
-			c.needRange(to, wire.KeyRange{Lo: page.MaxKey(keys.Lo, s.Lo), Hi: page.MinBound(keys.Hi, s.Hi)}, false).early = true
+			n := c.needRange(to, wire.KeyRange{Lo: page.MaxKey(keys.Lo, s.Lo), Hi: page.MinBound(keys.Hi, s.Hi)}, false)
+			n.early, n.follows = true, true
+			to.coming.Add(1)
 		}
 		count = 0
 	}

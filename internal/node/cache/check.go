@@ -161,6 +161,7 @@ func (c *Cache) take(r *reply) error {
 				return errUnasked
 			}
 			c.end(n, true)
+			s.filled = false
 			c.fill(s)
 		} else if len(supply.Value) > 0 {
 			c.values.put(n.hash, supply.Value, c.age.Load())

@@ -24,6 +24,8 @@ const (
 	maxHomes = 16
 	// All caches ask for the strips again at each multiple of stripEpochs.
 	stripEpochs = 64
+	// The homes from before a change are asked for formerTime.
+	formerTime = 5 * time.Second
 )
 
 // A Shard is one that lists this node as a cache. Readers may use only what it exports, and change only its Traffic.
@@ -54,6 +56,22 @@ type following struct {
 	namedAt      time.Duration // when the node came to cache the shard, until it has logged its first pages
 	stripsNeed   *need
 	staleFences  bool
+	former       formerHomes
+	formerUntil  time.Duration
+}
+
+// formerHomes are those of a shard's keys before it split, or its caches changed.
+type formerHomes struct {
+	homes  []wire.Peer
+	fences [][]byte
+}
+
+// of returns zero if there was none.
+func (f formerHomes) of(key []byte) wire.Peer {
+	if len(f.homes) == 0 || len(f.fences) == 0 {
+		return 0
+	}
+	return OwnerAmong(f.homes, f.fences, key)
 }
 
 func (s *Shard) keys() wire.KeyRange { return wire.KeyRange{Lo: s.Lo, Hi: s.Hi} }
@@ -152,6 +170,9 @@ func (s *Shard) sources(self wire.Peer, n *need) (order []wire.Peer, caches int)
 	}
 	for i := 0; i < s.homes() && !n.direct && s.home(home+i) != self; i++ {
 		order = append(order, s.home(home+i))
+	}
+	if p := s.former.of(n.keys.Lo); len(order) == 0 && n.whole && n.began < s.formerUntil && p != self && slices.Contains(s.Caches, p) {
+		order = append(order, p)
 	}
 	caches = len(order)
 	if s.Primary != 0 {

@@ -41,6 +41,7 @@ type need struct {
 	line     line          // in which it last found no room
 	seen     *pageList     // its state's pages then
 	early    bool          // it was made before anyone asked, and nobody has yet
+	follows  bool          // it is for pages that an earlier state has
 	refusals int           // by caches
 	refused  bool          // by all its sources
 	ended    bool
@@ -187,10 +188,12 @@ const homeMisses, fewStrips = 3, 4
 
 // fill fetches the strips that the cache owns before they are read: those that are sought, and all once some have been missed.
 func (c *Cache) fill(sh *Shard) {
-	if sh.missedStrips+len(sh.sought) == 0 || sh.filled || c.full {
+	if sh.missedStrips+len(sh.sought) == 0 || sh.filled || c.full || sh.fences == nil {
 		return
 	}
-	for _, keys := range c.lackedStrips(sh) {
+	lacked := c.lackedStrips(sh)
+	sh.filled = len(lacked) == 0 && sh.missedStrips >= homeMisses && sh.namedAt == 0
+	for _, keys := range lacked {
 		if sh.latest.rangeWith(keys.Lo, false) == nil {
 			c.needRange(sh.latest, keys, false).early = true
 		}
@@ -276,6 +279,9 @@ func (c *Cache) met(n *need) bool {
 func (c *Cache) end(n *need, met bool) {
 	if n.ended {
 		return
+	}
+	if n.follows {
+		n.state.coming.Add(-1)
 	}
 	if n.ended, n.asked = true, nil; n.named != nil {
 		delete(n.state.keys, *n.named)

@@ -82,7 +82,13 @@ func (c *Cache) valueOf(r record) ([]byte, bool) {
 // Has reports whether key's page is at hand.
 func (c *Cache) Has(cut *Cut, key []byte) bool { return c.find(&cut.StateName).list().find(key) != nil }
 
-// Follows reports whether it is, and is being fetched for the state after that too.
+// Settled reports whether none of the pages that the cache follows is on its way into a cut.
+func (c *Cache) Settled(cut *Cut) bool {
+	s := c.find(&cut.StateName)
+	return s != nil && s.coming.Load() == 0
+}
+
+// Follows reports whether key's page is at hand, and is being fetched for the state after that too.
 func (c *Cache) Follows(cut *Cut, key []byte) bool {
 	e := c.find(&cut.StateName).list().find(key)
 	return e != nil && e.read.Load() >= c.ago(followedEpochs-1)

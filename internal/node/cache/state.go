@@ -95,10 +95,12 @@ type stateKey struct {
 
 func keyOf(name *wire.StateName) stateKey { return stateKey{name.Shard, name.Data} }
 
-// A state is what the cache has of one state of a shard. Only the first two fields are for readers.
+// A state is what the cache has of one state of a shard. Only the first three fields are for readers.
 type state struct {
 	pages atomic.Pointer[pageList]
 	read  atomic.Uint64 // the cache's age when it was last asked for
+	// coming counts the open needs that follow pages into it.
+	coming atomic.Int32
 
 	name    wire.StateName
 	trusted bool             // the name rests on the sealers

@@ -115,17 +115,27 @@ func (s *Service) cachedCut(waits patience, epoch uint64, key []byte) (*cache.Cu
 
 // cachedLatest returns the latest epoch for a key of a cached shard. While its page is still on its way, that is an earlier one,
 // as far as any node may be behind. A new primary takes about that long to supply all the openings for the first time.
+// So it is while other pages are, since a client that has had one key at an epoch asks for no less of its neighbours.
 func (s *Service) cachedLatest(v *view, key []byte, minEpoch uint64) uint64 {
-	newest := cutWith(v.latest().cached, key)
-	if newest == nil || s.cfg.Cache.Has(newest, key) {
+	newest, c := cutWith(v.latest().cached, key), s.cfg.Cache
+	if newest == nil {
 		return v.epoch
 	}
+	best, has := v.epoch, c.Has(newest, key)
+	if has && c.Settled(newest) {
+		return best
+	}
 	for epoch := v.epoch; epoch > max(minEpoch, v.windowStart) && v.epoch-epoch < s.lagEpochs; epoch-- {
-		if older := s.knownCut(v, epoch-1, key); older != nil && s.cfg.Cache.Follows(older, key) {
+		older := s.knownCut(v, epoch-1, key)
+		if older == nil || !c.Follows(older, key) {
+			continue
+		} else if c.Settled(older) {
 			return older.Epoch
+		} else if !has {
+			best, has = older.Epoch, true
 		}
 	}
-	return v.epoch
+	return best
 }
 
 func (s *Service) cachedAtHand(epoch uint64, key []byte) bool {

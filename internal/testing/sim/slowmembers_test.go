@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // referral returns the first node that a refusal names, or zero.
@@ -217,5 +218,53 @@ func TestACacheWhosePagesAreComingNamesNoMember(t *testing.T) {
 	}
 	if h.seals(5); refused == 0 {
 		t.Error("no read outwaited its page")
+	}
+}
+
+func TestTheNewHomesOfASplitTakeTheirPagesFromTheFormerOnes(t *testing.T) {
+	h := newHotCluster(t, 32, func(l *layout) { l.pageRecords = 2 })
+	for _, home := range h.shard().Caches[:2] { // All pages pass through their homes.
+		h.proveAll(h.process(home), h.epoch(), 0, keyCount)
+	}
+	before := h.copiesSent()
+	h.planned = []ledger.Change{{Kind: ledger.ReserveSplit, Generation: h.shard().Generation}}
+	sentBytes := h.totals().SuppliedBytes
+	h.await("the split", func() bool { return len(h.current) == 2 })
+	h.planned = nil
+	h.Run(h.interval / 2)
+	h.readEverywhere()
+	if more := h.totals().SuppliedBytes - sentBytes; before > 1.1 || more > sentBytes/3 { // With so few pages, the border between the halves has many.
+		t.Errorf("the members sent %d bytes, which is %.2f copies, and %d more after the split", sentBytes, before, more)
+	}
+}
+
+func TestACacheMovesAllItsKeysToANewEpochAtOnce(t *testing.T) {
+	h := newHotCluster(t, 2)
+	p := h.process(h.shard().Caches[0])
+	h.proveAll(p, h.epoch(), 0, keyCount)
+	latest := func() (epoch uint64) {
+		if err := h.ask(p, func(s *reads.Service) (err error) {
+			epoch, err = s.Await(t.Context(), keyName(0), httpwire.Optional{}, 0)
+			return err
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return epoch
+	}
+	h.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
+		w, asks := m.(*wire.WantPages)
+		return asks && from == p.ID && slices.ContainsFunc(w.Wants, func(w wire.PageWant) bool { return w.Keys.Has(keyName(keyCount - 1)) })
+	}
+	h.put(keyName(0))
+	h.await("the notice", func() bool { return p.node().Reads().Newest().Epoch == h.epoch() })
+	h.proveAll(p, h.epoch(), 0, 1)
+	if got := latest(); got >= h.epoch() {
+		t.Errorf("while some pages were on their way it chose epoch %d, the newest", got)
+	}
+	h.Blocked = nil
+	h.seals(4)
+	h.Run(h.interval / 4)
+	if got, want := latest(), p.node().Reads().Newest().Epoch; got != want {
+		t.Errorf("once they had come it chose epoch %d, want %d", got, want)
 	}
 }
