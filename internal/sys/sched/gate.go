@@ -37,6 +37,7 @@ type Gate struct {
 	openUntil atomic.Int64
 	// These say that jobs are behind, that reads are past their lesser share too, and that they have spent most of their savings.
 	holding, tight, spent atomic.Bool
+	lowHeld               atomic.Bool // reads of low priority have had to wait since the last Crowded
 	all, low              tally
 	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
@@ -181,12 +182,16 @@ func (g *Gate) Holding() bool {
 }
 
 // Crowded reports whether reads have been held back since the last call. If they had all that they could get,
-// share is how much of the process's work they were, and otherwise zero. Calls must not overlap.
+// share is how much of the process's work they were, and otherwise zero. It is 1 if those of low priority were
+// held back, since nothing then shows what they would take. Calls must not overlap.
 func (g *Gate) Crowded() (held bool, share float64) {
 	now, charged, holds, cpu := g.s.now(), time.Duration(g.all.charged.Load()), g.holds.Load(), g.s.processCPU()
 	took := charged - g.chargedThen
 	if held = g.heldAtLast.Swap(holds) != holds; held || took >= scale(now-g.crowdedAt, crowdedShare*float64(g.s.cores)) {
 		share = float64(took) / float64(max(cpu-g.cpuThen, took, 1))
+	}
+	if g.lowHeld.Swap(false) {
+		share = 1
 	}
 	g.crowdedAt, g.chargedThen, g.cpuThen = now, charged, cpu
 	return held, share
@@ -221,7 +226,9 @@ func (g *Gate) waits(a *tally) (wait, queued time.Duration) {
 		}
 	})
 	if wait > 0 {
-		g.holds.Add(1)
+		if g.holds.Add(1); a == &g.low {
+			g.lowHeld.Store(true)
+		}
 	}
 	return wait, queued
 }

@@ -121,6 +121,9 @@ func TestAFloodOfLowPriorityDelaysNoOtherRead(t *testing.T) {
 			g.all.charge(1, cost)
 		}
 		flood.Wait()
+		if held, share := g.Crowded(); !held || share != 1 {
+			t.Errorf("Crowded() = %v, %v; want true and 1, or a hot shard that gives way would never get caches", held, share)
+		}
 		want := 0.25 + leastLowShare
 		if got := time.Duration(g.all.charged.Load()).Seconds() / length.Seconds(); math.Abs(got-want) > want/10 {
 			t.Errorf("all reads had %.2f cores, want %v", got, want)
