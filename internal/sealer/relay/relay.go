@@ -117,6 +117,9 @@ func items(m wire.Relayed) int {
 		}
 		if a.Offers != nil {
 			n += len(a.Offers.List) + len(a.Offers.Failed)/16
+			for _, unit := range a.Offers.Units {
+				n += 1 + len(unit.Terms)/2
+			}
 		}
 	}
 	return n
