@@ -27,9 +27,10 @@ and it would cost an epoch to the bursts that fit.
 **With [a seal each second](../seal-schedule.md),** every shard that has both kinds closes its plain writes first, unless it needs a whole beat for its offers. In the simulation with beats of 2 s, the slowest
 plain write that was answered took 1.7 s beside 300 transactions, 2.7 s beside 600, and 5.7 s beside 1,000 or 1,500. Those fill the links for longer than the limit, which no schedule makes up for.
 
-**Fix.** A node that has plain writes now tries at most three times the parts that it has had time for, or 450 parts of one key for each core if it has had none. The plain writes that follow a late batch
+**Fix.** A node that has plain writes now tries at most three times the parts that it has had time for, or 450 parts of one key for each core if it has had none. A busy node may try as much as its plain writes are. The plain writes that follow a late batch
 need all of it on the links first, so nothing but a limit keeps them from waiting. With beats of 2 s, no plain write now misses a seal beside 600, 1,500 or 3,000 transactions. Without the limit the slowest took 2.7 s in each.
 
 **Cost.** The first large burst on such a node takes up to two epochs more than it would have, if it would have fitted. A node without plain writes is not limited.
+When 2,000 transactions and 15,000 plain writes a second began together on three new nodes, the transactions of the first 4 s took up to 5 s, and no plain write was late.
 
 The test had allowed one and a half beats, with beats of 1 s. No write that just misses a round can keep to that, with or without a burst. It now allows two gaps between seals, which is stricter for beats of 2 s.

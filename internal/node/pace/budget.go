@@ -64,7 +64,10 @@ func LeastBudget(interval time.Duration) float64 {
 }
 
 // Restrain keeps a round from trying much more than has been in time. It is for a round that plain writes may have to follow.
-func (b *Budget) Restrain() { b.limit = min(b.limit, wire.MostGrowth*max(b.floor, b.proven)) }
+// It may have as much work as the last round's plain writes were, which shows what the links carry, if the cores have the capacity.
+func (b *Budget) Restrain(plain, capacity int) {
+	b.limit = min(b.limit, max(wire.MostGrowth*max(b.floor, b.proven), float64(min(plain, capacity-plain))))
+}
 
 // Share returns how much of its backlog a shard may close now, given that of all shards.
 func (b *Budget) Share(own, all int) int {

@@ -3,6 +3,8 @@ package pace
 import (
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // rounds has ten shards share a backlog, on a node that gets so much work to the sealers in time.
@@ -69,5 +71,23 @@ func TestRepeatedStallsLeaveNoLastingBacklog(t *testing.T) {
 	}
 	if backlog > 4*work {
 		t.Errorf("after 60 epochs the backlog is %d, and an epoch may have %d", backlog, b.Allows(capacity))
+	}
+}
+
+func TestBesidePlainWritesARoundTriesOnlyALittleMoreThanIsKnownToFit(t *testing.T) {
+	untried := int(wire.MostGrowth * LeastBudget(time.Second))
+	for _, c := range []struct{ timely, plain, capacity, want int }{
+		{0, 1, 1e6, untried},
+		{5000, 1, 1e6, 5000 * wire.MostGrowth},
+		{0, 5000, 1e6, 5000},
+		{0, 5000, 7000, 2000},
+		{0, 5000, 5000, untried},
+	} {
+		b := NewBudget(time.Second, 1)
+		b.Note(c.timely, true)
+		b.Sealed()
+		if b.Restrain(c.plain, c.capacity); b.Allows(1e9) != c.want {
+			t.Errorf("with %+v it allows %d", c, b.Allows(1e9))
+		}
 	}
 }

@@ -29,7 +29,7 @@ func (f *Flow) ReportBacklog() {
 		}
 	}
 	if plain {
-		f.budget.Restrain() // They would wait behind parts that prove too many, on the links and on the cores.
+		f.budget.Restrain(f.lastPlain, f.rounds.Capacity()) // They would wait behind parts that prove too many, on the links and on the cores.
 	}
 	room := f.budget.Allows(math.MaxInt32)
 	backlog, senders := &wire.Backlog{Home: f.session.Home(), Room: uint32(room), WasLate: f.budget.WasLate()}, replica.Senders{}

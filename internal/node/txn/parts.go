@@ -94,7 +94,7 @@ func (f *Flow) Next(s *shards.Shard, writesDue bool) (work int, now bool) {
 // Closed follows each batch of requests that s closes.
 func (f *Flow) Closed(s *shards.Shard, batch *replica.Batch) {
 	if len(batch.Body.Writes()) > 0 {
-		f.plainUntil = f.session.Epoch() + plainEpochs
+		f.plainUntil, f.plain = f.session.Epoch()+plainEpochs, f.plain+len(batch.Body.Writes())
 	}
 	if s.Offering() {
 		partsOf(s).seq, partsOf(s).work = batch.Seq, batch.Work()-len(batch.Body.Writes())
@@ -106,7 +106,7 @@ func (f *Flow) NewGeneration(s *shards.Shard) { partsOf(s).seq = 0 }
 
 // Sealed learns from a notice, of a seal that is so old, which batches with parts were in time.
 func (f *Flow) Sealed(age time.Duration) {
-	if !f.session.Interim() {
+	if f.lastPlain, f.plain = f.plain, 0; !f.session.Interim() {
 		f.passage.Noticed(age)
 	}
 	called := f.calls.Epoch == f.session.Epoch() // A node that has told of no part gets no calls.

@@ -52,6 +52,8 @@ type Flow struct {
 	all     loads // of all shards
 	// Until this epoch, more plain writes are expected.
 	plainUntil uint64
+	// plain counts those that have been closed in this epoch, and lastPlain those of the last.
+	plain, lastPlain int
 
 	// cutoff is by when the new parts of this round have come.
 	cutoff time.Duration
