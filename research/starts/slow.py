@@ -3,15 +3,14 @@
 
   slow.py PROGRAM
 
-The last of NODE_CORES is the slow node's alone. From the tenth second on, a real-time loop takes TAKEN percent of it.
+The last of NODE_CORES is the slow node's alone. From the tenth second on, a real-time loop leaves it LEFT percent of what it was using.
 """
 import json, os, shutil, subprocess as sp, sys, time
 
 E = os.environ.get
-program, C, cores, taken = os.path.realpath(sys.argv[1]), E('WORK') + '/slow', E('NODE_CORES').split(), float(E('TAKEN')) / 100
+program, C, cores = os.path.realpath(sys.argv[1]), E('WORK') + '/slow', E('NODE_CORES').split()
 aside = ['taskset', '-c', E('LOAD_CORES')]
 bench = aside + [program, 'bench', '--config', C + '/client.json', '--json', '--verify', '0.01', '--seed', str(os.getpid()), '--records', E('RECORDS', '300000')]
-spin = f'import time\nwhile 1:\n t = time.monotonic() + {taken} * 0.004\n while time.monotonic() < t: pass\n time.sleep(0.004 - {taken} * 0.004)'
 live = [sp.Popen(aside + [program, 'dev', '--dir', C, '--port', E('PORT', '7400'), '--nodes', str(len(cores)), '--shards', E('SHARDS', '64'), '--max-shards', E('SHARDS', '64'),
                           '--no-merges', '--slots', '512', '--page-records', '32', '--cores', '1', '--memory', '1GiB'], stdout=sp.PIPE)]
 
@@ -31,7 +30,10 @@ try:
     time.sleep(begin + 5 - time.time())
     before = ticks(nodes[-1])
     time.sleep(5)
-    print('the node took', (ticks(nodes[-1]) - before) // 5, 'percent of its core')
+    used = (ticks(nodes[-1]) - before) / 500
+    taken = 1 - used * float(E('LEFT')) / 100
+    print(f'the node took {used:.0%} of its core')
+    spin = f'import time\nwhile 1:\n t = time.monotonic() + {taken} * 0.004\n while time.monotonic() < t: pass\n time.sleep(0.004 - {taken} * 0.004)'
     live.append(sp.Popen(['taskset', '-c', cores[-1], 'chrt', '-f', '1', 'python3', '-c', spin]))
     *rows, whole = [json.loads(line) for line in load.communicate()[0].splitlines()]
     print('slowest, s', *['%.1f' % (r['ack_max_ms'] / 1000) for r in rows])
