@@ -49,7 +49,7 @@ func (n *Node) review() {
 	n.session.Report().Complaints = nil
 	n.peers.Review()
 	n.reads.PeersAgree(n.peers.Agree())
-	n.queue.Review()
+	n.queue.Review(n.peers.FewBehind(true))
 	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
 	if n.log.Slow() || n.queue.Late() || n.recovery.Starting() || !n.peers.AllWell() {
 		n.schedule.Hurry()

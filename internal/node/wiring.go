@@ -75,7 +75,7 @@ func (n *Node) connectWrites(checker *signing.Checker) {
 	n.aids = aids.NewExchange(n.env, n.session, n.shards, n.peers, n.store, n.allowance, loadHost{n})
 	n.links = replication.New(replication.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Allowance: n.allowance, Room: n.room, Check: n.signatures.Add,
-		Promise: n.aids.Promise, Shed: n.recovery.ShedLargest, UnstoredBytes: n.commits.Bytes, SlowDisk: n.log.Slow, ShortOfMemory: n.memory.Short,
+		Promise: n.aids.Promise, Shed: n.recovery.ShedLargest, UnstoredBytes: n.commits.Bytes, SlowDisk: n.log.Slow, Behind: func() bool { return n.queue.Behind() }, ShortOfMemory: n.memory.Short,
 		Patient: func() bool { return n.schedule.Patient() },
 	})
 	n.reshapes = reshape.New(reshape.Config{

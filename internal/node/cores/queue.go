@@ -18,8 +18,8 @@ const (
 	maxYield = 1200 * time.Millisecond
 	// A node is late when a batch has waited for a core for one part in latePart of an epoch, and for lateEpochs afterwards.
 	latePart, lateEpochs = 2, 2
-	// It is behind then too, or when spare work has waited for a whole epoch, and for behindEpochs afterwards.
-	behindEpochs = 4
+	// It is behind from one part in behindPart, or when spare work has waited for a whole epoch, and for behindEpochs afterwards.
+	behindPart, behindEpochs = 4, 4
 )
 
 // Work is what a Queue has done, as one T for each shard. See pipeline.Computer.
@@ -53,6 +53,7 @@ type Queue[T any] struct {
 	interval time.Duration
 
 	lateUntil, behindUntil time.Duration
+	excused                bool // no sender waits for its spare work
 
 	waiting [ForCommit + 1][]waitingShard // by need
 	running int                           // jobs
@@ -103,15 +104,15 @@ func (q *Queue[T]) DelayOf(need Need) time.Duration {
 	return 0
 }
 
-// Review is called a few times an epoch.
-func (q *Queue[T]) Review() {
-	late := q.DelayOf(ForSeal) > q.interval/latePart
-	if late {
+// Review is called a few times an epoch. It is told whether the node would be one of few that are behind.
+func (q *Queue[T]) Review(ofFew bool) {
+	if q.DelayOf(ForSeal) > q.interval/latePart {
 		q.lateUntil = q.env.Now() + lateEpochs*q.interval
 	}
-	if late || q.DelayOf(Spare) > q.interval {
+	if q.DelayOf(ForSeal) > q.interval/behindPart || q.DelayOf(Spare) > q.interval {
 		q.behindUntil = q.env.Now() + behindEpochs*q.interval
 	}
+	q.excused = ofFew && q.Behind()
 }
 
 // Behind reports whether the node has lately had more batches than it could compute.
@@ -121,9 +122,13 @@ func (q *Queue[T]) Behind() bool { return q.env.Now() < q.behindUntil }
 func (q *Queue[T]) Late() bool { return q.env.Now() < q.lateUntil }
 
 // next takes the shard to compute next off its queue. Spare work
-// catches up early in an epoch, and waits in a round until it is overdue.
+// catches up early in an epoch, and waits in a round until it is overdue. On a node that alone is
+// behind it waits longer, so that the shards which the node leads stay in time until others have taken them.
 func (q *Queue[T]) next(phase pace.Phase) (s *shards.Shard) {
 	yield := [...]time.Duration{pace.Opening: 0, pace.Midway: maxYield, pace.Closing: pace.MaxLag}[phase]
+	if q.excused {
+		yield = pace.HopelessLag
+	}
 	need, needed, spare := Spare, q.waiting[ForSeal], q.waiting[Spare]
 	if len(q.waiting[ForCommit]) > 0 {
 		need = ForCommit

@@ -66,3 +66,16 @@ func TestLongWorkKeepsNoCoreFromTheOthers(t *testing.T) {
 		t.Errorf("started jobs of the classes %v, want %v; the last shard has waited for %v", r.Classes, want, r.queue.Delay())
 	}
 }
+
+func TestOnlyANodeThatAloneIsBehindPutsOverdueSpareWorkOff(t *testing.T) {
+	for ofFew, first := range map[bool]uint32{false: 1, true: 2} {
+		r := newRig(t, JobWrites, Spare)
+		r.Time += pace.MaxLag + time.Second
+		r.queue.Add(r.Serve(nodetest.State(2, 2)), ForSeal)
+		r.queue.Review(ofFew)
+		r.queue.Start(pace.Closing)
+		if r.Run(); !r.queue.Behind() || r.jobs[0][0] != first {
+			t.Errorf("one of few: %v; behind: %v; the jobs are %v, want shard %d first", ofFew, r.queue.Behind(), r.jobs, first)
+		}
+	}
+}

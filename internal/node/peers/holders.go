@@ -110,3 +110,21 @@ func (ps *Set) AllWell() bool {
 		return p.suspected || p.Pulse.SlowDisk || len(p.Pulse.Unready)+len(p.Pulse.Unchecked) > 0
 	})
 }
+
+// Nodes that are behind are few while they are at most one in behindPart, or only one.
+const behindPart = 4
+
+// FewBehind reports whether few of this node and its peers are behind with their batches, given whether it is itself.
+// The fault is then theirs, and the others do without them. Otherwise the load is too great, and its senders must slow down.
+func (ps *Set) FewBehind(self bool) bool {
+	behind := 0
+	for _, p := range ps.ordered {
+		if p.Pulse.Behind && !ps.Silent(p) {
+			behind++
+		}
+	}
+	if self {
+		behind++
+	}
+	return behind <= max(1, (len(ps.ordered)+1)/behindPart)
+}

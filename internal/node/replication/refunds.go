@@ -98,11 +98,12 @@ func (ls *Links) CountFinished(s *shards.Shard) {
 }
 
 // reviewDebts finds out how much the slowest backup that is worth waiting for is behind.
-// One that has failed is not, nor is one whose disk alone is slow.
+// One that has failed is not, nor is one whose disk alone is slow, or one of few that are behind.
 func (ls *Links) reviewDebts() {
 	now, debts := ls.env.Now(), make([]*pace.Debt, len(ls.peers.All()))
+	ofFew := ls.peers.FewBehind(ls.behind())
 	for i, p := range ls.peers.All() {
-		excused := p.Suspected() || p.Pulse.SlowDisk && !ls.slowDisk()
+		excused := p.Suspected() || p.Pulse.SlowDisk && !ls.slowDisk() || p.Pulse.Behind && ofFew
 		linkTo(p).debt.Review(now, func(shard uint32) bool { return excused || p.Lacks(shard) })
 		debts[i] = &linkTo(p).debt
 	}

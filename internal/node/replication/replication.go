@@ -41,24 +41,24 @@ type Config struct {
 	// Shed gives up the batches that one repair has gathered, and returns their size.
 	Shed func() int64
 	// UnstoredBytes returns the size of the sealed batches that wait for the store.
-	UnstoredBytes           func() int64
-	SlowDisk, ShortOfMemory func() bool
+	UnstoredBytes                   func() int64
+	SlowDisk, Behind, ShortOfMemory func() bool
 	// Patient, unless nil, returns wire.Replicate.Patient for the batches that leave now.
 	Patient func() bool
 }
 
 // Links has what is on its way between a node and each of its peers.
 type Links struct {
-	env                              machine.Env
-	session                          *session.Session
-	shards                           *shards.Table
-	peers                            *peers.Set
-	allowance                        *pace.Allowance
-	room                             Room
-	check                            func(intake.Arrival)
-	promise                          func(*peers.Peer, *shards.Shard, *replica.Batch) wire.Promise
-	shed, unstoredBytes              func() int64
-	slowDisk, shortOfMemory, patient func() bool
+	env                                      machine.Env
+	session                                  *session.Session
+	shards                                   *shards.Table
+	peers                                    *peers.Set
+	allowance                                *pace.Allowance
+	room                                     Room
+	check                                    func(intake.Arrival)
+	promise                                  func(*peers.Peer, *shards.Shard, *replica.Batch) wire.Promise
+	shed, unstoredBytes                      func() int64
+	slowDisk, behind, shortOfMemory, patient func() bool
 
 	debtsAt time.Duration // the last review of the peers' debts
 }
@@ -82,7 +82,7 @@ var linkTo = peers.NewLocal[link]()
 func New(c Config) *Links {
 	return &Links{
 		env: c.Env, session: c.Session, shards: c.Shards, peers: c.Peers, allowance: c.Allowance, room: c.Room, check: c.Check,
-		promise: c.Promise, shed: c.Shed, unstoredBytes: c.UnstoredBytes, slowDisk: c.SlowDisk, shortOfMemory: c.ShortOfMemory, patient: c.Patient,
+		promise: c.Promise, shed: c.Shed, unstoredBytes: c.UnstoredBytes, slowDisk: c.SlowDisk, behind: c.Behind, shortOfMemory: c.ShortOfMemory, patient: c.Patient,
 	}
 }
 

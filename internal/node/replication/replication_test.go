@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/nodetest"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
@@ -34,7 +35,7 @@ func newRig(t *testing.T, state wire.ShardState) *rig {
 		Allowance: intake.NewAllowance(nodetest.Interval, 1, 1<<30, new(atomic.Int64)),
 		Check:     func(a intake.Arrival) { r.arrivals = append(r.arrivals, a) },
 		Promise:   func(*peers.Peer, *shards.Shard, *replica.Batch) wire.Promise { return 0 },
-		Shed:      none, UnstoredBytes: none, SlowDisk: no, ShortOfMemory: no,
+		Shed:      none, UnstoredBytes: none, SlowDisk: no, Behind: no, ShortOfMemory: no,
 	})
 	return r
 }
@@ -121,5 +122,20 @@ func TestBatchesMayWaitForTheirAidsOnlyUntilOneIsComputed(t *testing.T) {
 	dated.Body.Action.(*wire.Requests).Date = 9
 	if r.links.Feed(r.shard, dated); r.links.Uncomputed(p) {
 		t.Error("a batch may wait though it has a date to keep")
+	}
+}
+
+func TestSendersAreNotSlowedForOneBackupThatIsBehindButForTwo(t *testing.T) {
+	for _, both := range []bool{false, true} {
+		r := newRig(t, nodetest.State(0, nodetest.Self))
+		batch := r.Close(r.shard, "k")
+		r.links.ExpectRefunds(r.shard, batch)
+		r.links.Receive(2, &wire.Replicate{Refunds: []wire.Refund{{Seq: batch.Seq}}})
+		r.Time += pace.MaxLag
+		r.Pulse(2, wire.Pulse{Behind: both})
+		r.Pulse(3, wire.Pulse{Behind: true})
+		if r.links.Review(); (r.links.allowance.OverdueBytes > 0) != both {
+			t.Errorf("both are behind: %v; %d bytes are overdue", both, r.links.allowance.OverdueBytes)
+		}
 	}
 }

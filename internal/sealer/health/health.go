@@ -60,9 +60,9 @@ type node struct {
 	memory  int64
 	found   []uint32
 	gaps    []wire.Gap // by ascending shard
-	// recoveringAt is the epoch of its last report in which it was recovering.
-	recoveringAt uint64
-	loads        []wire.Load
+	// recoveringAt is the epoch of its last report in which it was recovering, and copyingAt of the last in which that took more than checks.
+	recoveringAt, copyingAt uint64
+	loads                   []wire.Load
 }
 
 // A Tracker gathers nodes' reports. It is safe for concurrent use.
@@ -123,6 +123,9 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		if len(r.Unready) > len(r.Loads)/recoveringPart {
 			n.recoveringAt = r.Epoch
 		}
+		if len(r.Unready)-attesting(r.Lags) > len(r.Loads)/recoveringPart {
+			n.copyingAt = r.Epoch
+		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
 		n.room, n.memory = r.Room, r.MemoryRoom
 		n.cores, n.stalled, n.found = int(r.Cores), slices.Sorted(slices.Values(r.Stalled)), r.Found
@@ -134,6 +137,15 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		n.steadySince, n.failed = now, false
 	}
 	t.nodes[from.Node.Number()] = n
+}
+
+func attesting(lags []wire.Lag) (count int) {
+	for _, l := range lags {
+		if l.Attests {
+			count++
+		}
+	}
+	return count
 }
 
 // last returns what p has said, which is zero if nothing.

@@ -28,6 +28,8 @@ const (
 	minComparedPercent = 5
 	// helpEpochs after a node's recovery it has its shards back, and its peers' reports show that.
 	helpEpochs = 5
+	// A node helps if over one in borrowedPart of the shards that it leads are such peers'.
+	borrowedPart = 4
 )
 
 // paces are a node's last three reports, newest first.
@@ -57,27 +59,15 @@ func median[T uint8 | time.Duration | float64](values []T) (middle T) {
 // ports, by ascending number. It also returns the median of the members' BusyPercents.
 func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy uint8) {
 	work := make([]float64, len(s.Nodes))
-	// A node that recovers has its peers lead its shards and send it copies. That
-	// passes soon, and relieving one of them would only put both loads on the next.
-	recovering, helping := make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))
-	for i, record := range s.Nodes {
-		if record != nil {
-			n, up := t.up(s, record.ID)
-			recovering[i] = up && n.recoveringAt > 0 && s.BeatsSince(n.recoveringAt) <= helpEpochs
-		}
-	}
 	for _, shard := range s.Shards {
-		if shard == nil {
-			continue
-		}
-		work[shard.Primary.Number()] += LeadCost
-		for _, p := range shard.Members {
-			work[p.Number()]++
-			for _, other := range shard.Members {
-				helping[other.Number()] = helping[other.Number()] || other != p && recovering[p.Number()]
+		if shard != nil {
+			work[shard.Primary.Number()] += LeadCost
+			for _, p := range shard.Members {
+				work[p.Number()]++
 			}
 		}
 	}
+	helping := t.helpers(s)
 	var busy []uint8
 	var waits []time.Duration
 	var costs []float64
@@ -115,4 +105,36 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 		}
 	}
 	return nodes, medianBusy
+}
+
+// helpers says, by number, which nodes send copies to a peer that recovers, or lead many of its shards. That passes soon,
+// and relieving one of them would only put both loads on the next. A peer that only has checks to make is no such
+// load. After a power cut nearly every node has one, and the slow would keep their shards until the last check had ended.
+func (t *Tracker) helpers(s *ledger.State) []bool {
+	recovering, copying, helping := make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))
+	lately := func(epoch uint64) bool { return epoch > 0 && s.BeatsSince(epoch) <= helpEpochs }
+	for i, record := range s.Nodes {
+		if record != nil {
+			n, up := t.up(s, record.ID)
+			recovering[i], copying[i] = up && lately(n.recoveringAt), up && lately(n.copyingAt)
+		}
+	}
+	leads, borrowed := make([]int, len(s.Nodes)), make([]int, len(s.Nodes))
+	for _, shard := range s.Shards {
+		if shard == nil {
+			continue
+		}
+		if leads[shard.Primary.Number()]++; shard.Primary != shard.Members[0] && recovering[shard.Members[0].Number()] {
+			borrowed[shard.Primary.Number()]++
+		}
+		for _, p := range shard.Members {
+			for _, other := range shard.Members {
+				helping[other.Number()] = helping[other.Number()] || other != p && copying[p.Number()]
+			}
+		}
+	}
+	for i := range helping {
+		helping[i] = helping[i] || borrowed[i]*borrowedPart > leads[i]
+	}
+	return helping
 }

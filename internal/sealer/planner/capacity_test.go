@@ -207,6 +207,22 @@ func TestHelpingAPeerToRecoverIsNotSlowness(t *testing.T) {
 	}
 }
 
+// That is how all nodes are for a minute after a power cut.
+func TestPeersThatOnlyHaveChecksLeftHideNoSlowNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, paceNodes, paceShards)
+	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{BusyPercent: 40} }
+	w.run(2 * settleEpochs)
+	w.unchecked = map[wire.Peer][]uint32{}
+	for _, s := range w.used() {
+		w.unchecked[s.Members[2]] = append(w.unchecked[s.Members[2]], s.Shard)
+	}
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: 40, Behind: p == 1} }
+	if w.run(6); w.leads(1) > paceShards/paceNodes/2 {
+		t.Errorf("after 6 epochs it leads %d shards", w.leads(1))
+	}
+}
+
 func TestNearThePeakANodeThatIsBehindIsRelieved(t *testing.T) {
 	t.Parallel()
 	w, behind := newWorld(t, paceNodes, paceShards), wire.Peer(paceNodes/2)

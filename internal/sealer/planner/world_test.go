@@ -34,6 +34,9 @@ const (
 // A world is a real ledger and tracker, with nodes that do as they are told: a
 // copy takes an epoch, and a split halves a shard.
 type world struct {
+	// unchecked has the shards that each node attests, and has yet to check.
+	unchecked map[wire.Peer][]uint32
+
 	tb testing.TB
 	*ledger.Ledger
 	settings wire.Settings
@@ -143,6 +146,9 @@ func (w *world) report() {
 			if w.slow[n.ID] && slices.Contains(w.Shard(number).Learners, n.ID) {
 				r.Unready = append(slices.Clone(r.Unready), number)
 			}
+		}
+		for _, number := range w.unchecked[n.ID] {
+			r.Unready, r.Lags = append(slices.Clone(r.Unready), number), append(r.Lags, wire.Lag{Shard: number, Attests: true, Unchecked: true})
 		}
 		if w.pace != nil {
 			r.Pace = new(w.pace(n.ID))
