@@ -36,7 +36,8 @@ const (
 	// Machines that are only busy bring more caches after busyEpochs.
 	busyEpochs = 5
 	// For surgePlans after a shard got caches, or split while it had some, its holders' pace says nothing of their speed.
-	surgePlans = 12
+	// That takes one part in surgePart of the reads that a core carries. A node that fewer have overrun is just slow.
+	surgePlans, surgePart = 12, 8
 	// Caches go when for calmEpochs the rest could carry headroom times the reads, and if those are at most keptShare of all.
 	headroom   = 1.5
 	calmEpochs = 10
@@ -199,7 +200,7 @@ func (r *round) markSurges() {
 		if s.surgeLeft > 0 {
 			s.surgeLeft--
 			for _, p := range s.servers() {
-				r.host(p).surging = true
+				r.host(p).surging = r.host(p).surging || s.counted()*surgePart >= float64(r.policy.MirrorReads)
 			}
 		}
 	}

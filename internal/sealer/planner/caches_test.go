@@ -202,3 +202,23 @@ func TestTheBacklogOfAStartBringsNoMoreCaches(t *testing.T) {
 		t.Errorf("its %d caches are overrun long after the start, and it has no more", first)
 	}
 }
+
+// A node that has lost much of its core is overrun by any shard's readers. Their cache once kept it from relief for 24 s.
+func TestOnlyAFloodOfReadsExcusesANodeThatIsBehind(t *testing.T) {
+	t.Parallel()
+	for reads, relieved := range map[uint32]bool{170: true, 5000: false} {
+		w := newWorld(t, paceNodes, paceShards)
+		w.run(2 * settleEpochs)
+		slow := w.Shard(0).Primary
+		w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: 40, Behind: p == slow} }
+		w.heat = func(p wire.Peer) []wire.Heat {
+			if p != slow {
+				return nil
+			}
+			return []wire.Heat{{ReadsPerSecond: reads, Overrun: true}}
+		}
+		if w.run(6); len(w.Shard(0).Caches) == 0 || (w.leads(slow) < paceShards/paceNodes/2) != relieved {
+			t.Errorf("at %d reads a second the shard has %d caches, and the node leads %d shards", reads, len(w.Shard(0).Caches), w.leads(slow))
+		}
+	}
+}
