@@ -84,7 +84,7 @@ only where pages do not fit. `research/aids/briefs-everywhere.patch` is the othe
 | The sender fails, or the batch is sealed first | It applies the batch from its own pages |
 | Three pulses overtake an extract | It rests from that primary's extracts, since they nearly triple the bytes on a full link. No real link has tested this |
 
-A rest is 2 epochs without such aids, and doubles up to 512 until 64 pass calmly. A fixed long rest would let each overload switch aids off just when they are needed.
+A rest is 2 epochs without such aids, and doubles up to 512 until 64 pass calmly. One for lateness [has since become much shorter](full-recovery.md#a-backup-that-lags). A fixed long rest would let each overload switch aids off just when they are needed.
 
 **A wrong guess.** We took it that a dead attester brings interim seals, and the simulation agreed: 3.0 and 3.3 s for the slowest write, against 2.8 and 3.3 without aids. But a real node that was paused for
 a fourth time cost 4.36 s, against 2.5 and 2.9 without aids and 3.2 with them before. Interim seals come with grants, and that node probably led nothing by then. The simulation gave 4.4 s for such a node.

@@ -1,5 +1,5 @@
 # Copies after the loss of many machines make other writes late
-State: open
+State: fixed
 Kind: broken promise
 Found by: the run at full size
 
@@ -18,6 +18,9 @@ Those pauses are gone. Both ends of a copy are now [upkeep](../scheduler.md), wh
 
 **Cost.** Copies take longer on busy nodes, by how much was not measured.
 
-**What is left.** To show that this is enough. On one machine under 1% were late, before and after, so that says nothing of the full size. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+**What was left.** To show that this is enough. On one machine under 1% were late, before and after, so that says nothing of the full size.
 
-`TestCopiesMakeNoWriteLate` now has it in the simulation, and fails if batches wait for upkeep. Upkeep also [gives way to batches that are behind](../power-cut.md#the-order). The case on six nodes had no late write in two runs. Machines have not been destroyed at the full size since.
+`TestCopiesMakeNoWriteLate` now has it in the simulation, and fails if batches wait for upkeep. Upkeep also [gives way to batches that are behind](../power-cut.md#the-order). The case on six nodes had no late write in two runs.
+
+**It is enough.** In [the last run of the full size](../where-the-time-goes.md#the-full-size-again), 12 machines were off and their 1,152 shards got learners. In the three stretches of 10 s after the last shard had its quorum back,
+0.6, 0.4 and 0.3% of the acknowledgements were late, against 0.15 to 0.4% without a fault. Reads were later than usual meanwhile, at 5 to 9% against 2 to 5%.

@@ -32,3 +32,6 @@ In one trace the new leader could propose after 1.9 s, its grants reached the no
 So no schedule of seals can end this.
 
 **What would end it.** Three more round trips must go too. Keepers that mark an entry while Raft commits it would save two. That changes R14, and would need its model first.
+
+A later sweep gave 4.9 to 5.8 s. In its worst case a node had no peer whose home was alive, so it learned only after 2 s that its own was gone, and its complaint was needed for a grant. That is special to a registry of six nodes.
+With it mended, the grants at 2.1 s would still leave the writes to the second seal, which is notified after 3.3 s. Moving on when a second sealer is called down changed no figure, and was left out.

@@ -19,9 +19,12 @@ the sealers kept their leader and nothing was lost. But the slowest write took 2
 **Checks and batches now have a share** that reads cannot take, from [one scheduler](../scheduler.md).
 
 **The failovers are now bounded** by [one rule](../succession.md), in format 5. `TestFailoversDoNotFeedThemselves` shows their storm in a simulation of 12 nodes, and fails without the rule.
-`TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
 
 **It has now been run again,** [at the full size and on twelve dense nodes](../where-the-time-goes.md). Copies return sooner, but the limits were not back after 150 s in any run.
 
 **Six more causes** were [found in those runs and removed](../power-cut.md). The last of them starved the nodes that clients have as seeds.
 With those gone, [the full size](../where-the-time-goes.md#the-full-size-again) had under 5% of its writes late after 145 s, but was not within the limits after 190.
+
+**Five states that kept themselves alive** were then [found and removed](../full-recovery.md), in the client, the backups and the planner.
+
+**What is left.** A replica is no copy until all its pages are hashed, so the slower machines have three copies over 30 s after their return. `TestKnownAFullNodeIsACopyAgainThirtySecondsAfterItsReturn` shows that in the simulation, with the measured times.

@@ -22,9 +22,11 @@ Each stall was too short to shun the node for, and hedges are rationed. The clie
 **They are fixed in TypeScript too.** It keeps the same record (`js/src/stalls.ts`), and reads from another node that is less than 20 ms farther. It has no hedge that short, so it gives the node another try after 30 s, which costs a few slow reads.
 "reads leave a node that keeps stalling" in `js/test/traffic.test.js` tests that on a simulated clock. Real processes were not timed.
 
-**What is left.** The late writes: 1 to 3% in the worst 4 s of those runs, and the slowest took 4.5 s. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+**What is left.** The late writes: 1 to 3% in the worst 4 s of those runs, and the slowest took 4.5 s.
 
 **With [a seal each second](../seal-schedule.md),** no write was late beside a node that was stopped for 80 ms in every 100. The slowest took 1.9 s at 1,500 and at 6,000 a second, from 4.4 and 3.0 s, in one run each.
-The busy loops near the peak have not been timed again, so this stays open.
 
-`TestASlowMachineMakesNoWriteLate` has a node whose jobs take ten times as long, in the simulation. With fifty times, writes take up to 4.6 s.
+`TestASlowMachineMakesNoWriteLate` has a node whose jobs take ten times as long, in the simulation.
+
+**A node that has too little CPU left for its share** cost 7 s and refusals. It [now costs 4 to 5 s, and none](../full-recovery.md#a-slow-node). That is still over the limit of 3 s, so this stays open.
+`TestKnownAVerySlowMachineMakesNoWriteLate` shows it in the simulation, with jobs that take fifty times as long.

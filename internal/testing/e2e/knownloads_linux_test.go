@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -36,41 +34,12 @@ func smallMachines(o *devcluster.Options) {
 	o.Nodes, o.Cores, o.MemoryBytes, o.Spec.Shards = 6, 1, 1<<30, 64
 }
 
-// beside runs work until the returned function is called.
-func beside(t *testing.T, work func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { work(ctx) })
-	return func() {
-		cancel()
-		running.Wait()
-	}
-}
-
 // These take turns, since each wants many cores.
 func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 	onlyIfAsked(t)
 	lateWrites := func(t *testing.T, c *Cluster, flags ...string) error {
 		return missedLimit(t, c, "ack_max_ms", 3000, append([]string{"--rate=15000", "--batched"}, flags...)...)
 	}
-	t.Run("a lost machine", func(t *testing.T) {
-		c := Start(t, usualEpochs, smallMachines)
-		shell{config: c.ConfigPath()}.text(t, 0, "bench", "--duration=0", "--seed=7", "--value-bytes=2000")
-		c.Nodes[0].Kill()
-		wait.For(t.Context(), 20*time.Second) // Its shards' copies begin within the next ten.
-		known.BugAtTimes(t, "copies-make-acknowledgements-late", lateWrites(t, c, "--round=1", "--seed=7", "--value-bytes=2000"))
-	})
-	t.Run("all stop under load", func(t *testing.T) {
-		c := Start(t, usualEpochs, smallMachines)
-		shell{config: c.ConfigPath()}.text(t, 0, "bench", "--duration=0", "--seed=7")
-		defer Spawn(t, "bench", "--config", c.ConfigPath(), "--round=1", "--seed=7", "--rate=5000", "--batched", "--duration=1m")()
-		wait.For(t.Context(), 5*time.Second)
-		for _, p := range c.Processes() {
-			p.Kill()
-		}
-		c.Restart(t, c.Processes()...)
-		known.BugAtTimes(t, "full-size-recovers-slowly", lateWrites(t, c, "--rate=10000"))
-	})
 	t.Run("a hot shard", func(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)
 		defer Spawn(t, "bench", "--config", c.ConfigPath(), "--load=hot-shard", "--records=15000", "--rate=50000", "--batched", "--duration=1m")()
@@ -79,17 +48,6 @@ func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 	t.Run("a flood of reads", func(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)
 		known.BugAtTimes(t, "hot-shard-starts-cold", missedLimit(t, c, "refused_reads", 0, "--load=hot-shard", "--records=15000", "--rate=150000"))
-	})
-	t.Run("a slow machine", func(t *testing.T) {
-		c := Start(t, usualEpochs, smallMachines)
-		defer beside(t, func(ctx context.Context) {
-			for wait.For(ctx, 20*time.Millisecond) {
-				c.Nodes[0].Pause()
-				wait.For(ctx, 80*time.Millisecond)
-				c.Nodes[0].Resume()
-			}
-		})()
-		known.BugAtTimes(t, "slow-machine-gets-writes-refused", missedLimit(t, c, "read_p99_ms", 25, "--rate=5000", "--records=10000", "--batched"))
 	})
 	t.Run("a lone heavy publisher", func(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)

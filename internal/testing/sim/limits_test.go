@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // In these stories something else wants a node's core, and its writes must keep their limit.
@@ -30,6 +32,36 @@ func TestASlowMachineMakesNoWriteLate(t *testing.T) {
 			t.Errorf("slowed %v into a beat, the slowest write took %v", at, got)
 		}
 	}
+}
+
+// Its jobs take fifty times as long. Its shards move only once the planner has judged it, which takes several beats.
+func TestKnownAVerySlowMachineMakesNoWriteLate(t *testing.T) {
+	c := oneCoreNodes(t, fiveByFive)
+	var shown error
+	if got := c.slowestWrite(0, func() { c.nodes[0].YieldTime = 2450 * time.Millisecond }); got > ackLimit {
+		shown = fmt.Errorf("the slowest write took %v", got)
+	}
+	known.Bug(t, "slow-machine-gets-writes-refused", shown)
+}
+
+// A replica is no copy until all its pages are hashed. The times are those of 37 million records: a start takes 15 CPU-seconds,
+// and a node has under half of a virtual core for it (journal/power-cut.md).
+func TestKnownAFullNodeIsACopyAgainThirtySecondsAfterItsReturn(t *testing.T) {
+	const checksTake, checksAtOnce = 15 * time.Second * 100 / 45, 2
+	l := oneShard
+	l.shards = 6
+	c := oneCoreNodes(t, l)
+	c.putToEachShard()
+	p := c.nodes[0]
+	p.stop()
+	p.CheckTime = checksTake * checksAtOnce / time.Duration(l.shards)
+	p.resume()
+	c.Run(30 * time.Second)
+	var shown error
+	if status := p.node().Status(); !status.Ready() {
+		shown = fmt.Errorf("%d of its %d replicas are no copies yet", status.Unready, status.Replicas)
+	}
+	known.Bug(t, "full-size-recovers-slowly", shown)
 }
 
 // Each piece of a copy takes half a beat at both its ends.
