@@ -77,7 +77,7 @@ func (n *Node) Ask(request wire.Message) (wire.Message, error) { return n.sessio
 func (n *Node) OutsideBytes() int64 { return n.store.OutsideBytes() }
 
 // Squeeze is [space.Memory.Squeeze].
-func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
+func (n *Node) Squeeze(overBytes, slackBytes int64) (spareBytes int64) {
 	return n.memory.Squeeze(overBytes, slackBytes)
 }
 

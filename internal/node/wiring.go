@@ -53,10 +53,10 @@ func (n *Node) connectStorage() {
 		},
 	})
 	n.recovery.Unreplayed.Log, n.recovery.Unreplayed.MemoryBytes = n.log.EachBatch, n.shares.Relay
-	n.memory = space.NewMemory(n.shares, n.shards, n.store, n.termsBudget, n.reads)
-	n.allowance = intake.NewAllowance(n.session.Interval(), n.env.Cores(), n.shares.Batches, n.memory.ShortBytes())
+	n.memory = space.NewMemory(n.shares, n.shards, n.store, n.termsBudget, n.reads, n.cache)
+	n.allowance = intake.NewAllowance(n.session.Interval(), n.env.Cores(), n.shares.Batches)
 	n.commits = pipeline.NewCommitter(pipeline.CommitterConfig{
-		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.shares.Batches, Failed: n.storeFailed, Light: n.peers.Light,
+		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.shares.Batches.Least(), Failed: n.storeFailed, Light: n.peers.Light,
 	})
 	n.room = space.NewRoom(space.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Params: n.config.Keys.Manifest().Params, Store: n.store,
@@ -92,7 +92,7 @@ func (n *Node) connectWrites(checker *signing.Checker) {
 	n.intake = intake.New(intake.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: n.room, Schedule: n.schedule,
 		Appealed:      func(a intake.Appeal) bool { return n.appeals.Take(a) },
-		UnstoredBytes: n.commits.Bytes, MemoryBytes: n.shares.Batches,
+		UnstoredBytes: n.commits.Bytes, MemoryBytes: n.shares.Batches.Least(),
 	})
 	n.appeals = appeals.New(appeals.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Intake: n.intake, Publisher: n.signatures.Publisher,

@@ -21,6 +21,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/internal/tools/witness"
 )
@@ -172,7 +173,7 @@ func (a *app) runRelay(ctx context.Context, address string, signer ed25519.Priva
 	relay := witness.NewRelay(c, signer, log)
 	defer listener.Close()
 	const connectionBytes = 256 << 20
-	limits := conns.Limits{Connections: openfiles.Node().PublicPort, MemoryBytes: connectionBytes}
+	limits := conns.Limits{Connections: openfiles.Node().PublicPort, Memory: memory.Fixed(connectionBytes)}
 	serving, stop := context.WithCancelCause(ctx)
 	go func() { stop(api.Serve(listener, relay.WithLog(sources), log, limits)) }()
 	fmt.Fprintf(a.stdout, "ready: http://%s\n", listener.Addr())

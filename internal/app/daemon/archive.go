@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/http"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -69,13 +68,13 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 		return nil, nil, err
 	}
 	p.gate.archive.Store(a)
-	debug.SetMemoryLimit(debug.SetMemoryLimit(-1) - archivist.OutsideBytes(p.liveBytes()))
+	go p.governMemory(ctx, withoutCaches(archivist.OutsideBytes(p.liveBytes())), nil)
 	go a.Run(ctx)
 	go p.watchStanding(ctx, a.InService)
 	site := api.NewArchive(api.Process{
 		Self: p.Self.ID, Epoch: func() uint64 { return a.Newest().Epoch }, Ready: a.Ready,
 		Metrics: func() []api.Metric { return slices.Concat(p.metrics(), p.hostMetrics(disk), archiveMetrics(a)) },
-	}, a, p.MemoryBytes)
+	}, a, p.claims.replies)
 	return archiveMachine{a}, site, nil
 }
 

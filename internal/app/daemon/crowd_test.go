@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 func TestPacerKeepsItsRateAndRefusesTheRest(t *testing.T) {
@@ -42,7 +43,7 @@ func TestPacerKeepsItsRateAndRefusesTheRest(t *testing.T) {
 
 func TestSealersMessageOvertakesACrowdWhichKeepsItsOrder(t *testing.T) {
 	const crowd = 10 * crowdTurn
-	l, heard, overtookAt := newLoop(maxDefaultMemoryBytes), 0, -1
+	l, heard, overtookAt := newLoop(memory.Fixed(maxInboxBytes), memory.Fixed(maxInboxBytes)), 0, -1
 	for i := range crowd {
 		l.deliverLast(t.Context(), func() {
 			if heard != i {

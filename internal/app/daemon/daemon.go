@@ -43,6 +43,7 @@ type Options struct {
 
 // A process is what Run has set up by the time that a role's own code starts.
 type process struct {
+	claims claims
 	*registry.Process
 	Options
 	env        *env
@@ -67,6 +68,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 	p := &process{Process: folder, Options: options}
 	p.Resources = p.orShare(folder, aloneShare)
+	p.claims = p.openAccount()
 	held, err := p.lock(ctx)
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -98,7 +100,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 
 	config := transport.Config{
 		Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit, RootTime: p.gate.rootTime,
-		Host: p.host, StrangerBytes: p.MemoryBytes / peerPortShare,
+		Host: p.host, StrangerMemory: p.claims.strangers,
 	}
 	config.Greeting, config.Greeted = p.greeting(), p.greeted
 	open := p.openNode
@@ -109,7 +111,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	} else {
 		config.QueueBytes = int(p.MemoryBytes / queueShare)
 	}
-	p.env = newEnv(ctx, p.Resources, p.Settings.EpochInterval, config)
+	p.env = newEnv(ctx, p.Resources, p.claims, p.Settings.EpochInterval, config)
 	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
 	p.gate.saved, p.site.shutOut = p.useFormat, p.shutOut
 	p.useFormat(p.gate.format())

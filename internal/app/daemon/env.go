@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/priority"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
@@ -47,16 +48,17 @@ type env struct {
 	clockOffset time.Duration
 	// A sealer paces its large replies to nodes.
 	keyPacer, mapPacer *pacer
+	notices            *memory.Claim
 	// hosted is nil while the process fetches the manifest and opens its disk.
 	hosted atomic.Pointer[machine.Machine]
 	keeper atomic.Pointer[keeperEnv]  // only a node's
 	reach  atomic.Pointer[wire.Reach] // only a node's, once the leading sealer has tried its ports
 }
 
-func newEnv(ctx context.Context, r Resources, interval time.Duration, config transport.Config) *env {
+func newEnv(ctx context.Context, r Resources, c claims, interval time.Duration, config transport.Config) *env {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	e := &env{loop: newLoop(r.MemoryBytes), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
+	e := &env{loop: newLoop(c.inbox, c.crowdInbox), notices: c.notices, ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
 	config.Handler = e
 	e.jobs = &jobs{sched: sched.New(r.Cores, interval/slackPart), post: e.Post, spare: newSpareThreads(r.Cores, e.Now), meter: newQuietMeter(r.Cores, e.Now, priority.ProcessCPU)}
 	e.Transport = transport.New(ctx, config)
@@ -109,19 +111,25 @@ func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	}
 	if notice, ok := message.(*wire.Notice); ok && from.IsSealer() {
 		_ = e.seated(e.gate.seats.HearNotice(notice)) // The rest of it does not rest on its seats.
-		if e.key.Notice(notice); e.postpone(*m, from, notice, sizeBytes) {
-			return
-		}
-	}
-	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) && !e.isKeepersAnswer(from, message) {
+		e.key.Notice(notice)
+		e.deliverNotice(*m, from, notice, sizeBytes)
+	} else if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) && !e.isKeepersAnswer(from, message) {
 		e.deliverLast(e.ctx, receive, sizeBytes)
 	} else {
 		e.deliver(e.ctx, receive, sizeBytes)
 	}
 }
 
-// postpone lets a notice wait for as long as m has no hurry with it, and reports whether that is any time.
-func (e *env) postpone(m machine.Machine, from wire.Peer, notice *wire.Notice, sizeBytes int) bool {
+// deliverNotice lets a notice wait for as long as m has no hurry with it. Its shards take several times their encoded size.
+func (e *env) deliverNotice(m machine.Machine, from wire.Peer, notice *wire.Notice, sizeBytes int) {
+	decodedBytes := int64(len(notice.Shards)+len(notice.Cached)) * noticedShardBytes
+	if e.notices.Take(e.ctx, decodedBytes) != nil {
+		return
+	}
+	receive := func() {
+		m.Receive(from, notice)
+		e.notices.Add(-decodedBytes)
+	}
 	var wait time.Duration
 	if p, ok := m.(machine.Postponer); ok {
 		wait = p.Postpone(notice)
@@ -129,10 +137,11 @@ func (e *env) postpone(m machine.Machine, from wire.Peer, notice *wire.Notice, s
 	if came := e.Now(); wait > 0 {
 		e.deliverWithin(e.ctx, func() {
 			notice.Age += e.Now() - came
-			m.Receive(from, notice)
+			receive()
 		}, sizeBytes, wait)
+	} else {
+		e.deliver(e.ctx, receive, sizeBytes)
 	}
-	return wait > 0
 }
 
 // inCrowd reports whether p is one of the many nodes that this sealer faces.

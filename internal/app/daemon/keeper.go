@@ -11,10 +11,11 @@ import (
 	"github.com/shardroot/shardroot/internal/node/keeping"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
-// keeperBudgetBytes gives a keeper's inbox room for some thousands of requests.
-const keeperBudgetBytes = inboxShare << 20
+// keeperInboxBytes are room for some thousands of requests.
+const keeperInboxBytes = 1 << 20
 
 // A keeperEnv is a node's Env with a second loop, on which its keeper runs.
 type keeperEnv struct {
@@ -34,7 +35,7 @@ func (e *keeperEnv) Go(_ machine.Class, work, done func()) {
 
 // startKeeper has the node answer as a keeper from now on, which needs nothing of the sealers or of its shards.
 func (p *process) startKeeper(ctx context.Context, disk vfs.FS) (_ *keeping.Service, err error) {
-	e := &keeperEnv{env: p.env, own: newLoop(keeperBudgetBytes)}
+	e := &keeperEnv{env: p.env, own: newLoop(memory.Fixed(keeperInboxBytes), nil)}
 	if e.service, err = keeping.Open(e, disk, p.Path(registry.DataDir)); err != nil {
 		return nil, err
 	}

@@ -6,16 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 const (
-	// The messages that wait for the loop take maxInboxBytes, or one part in inboxShare of
-	// the budget if that is less. Then the transport stops reading, and the senders' queues fill.
-	maxInboxBytes = 64 << 20
-	inboxShare    = 32
 	// eventOverheadBytes is about what the smallest message takes once decoded.
 	eventOverheadBytes = 256
 	// crowdTurn is how many of a crowd's messages are taken before the loop looks
@@ -27,8 +22,8 @@ const (
 
 // A loop runs a Machine's methods and posted functions one at a time.
 type loop struct {
-	inbox, crowdInbox *semaphore.Weighted
-	inboxBytes        int64
+	// These are for the messages that wait. When one is full the transport stops reading, and the senders' queues fill.
+	inbox, crowdInbox *memory.Claim
 	wake              chan struct{}
 	stalled           atomic.Int64 // nanoseconds in all
 
@@ -39,9 +34,8 @@ type loop struct {
 	later *time.Timer
 }
 
-func newLoop(budgetBytes int64) *loop {
-	bytes := min(maxInboxBytes, budgetBytes/inboxShare)
-	return &loop{inbox: semaphore.NewWeighted(bytes), crowdInbox: semaphore.NewWeighted(bytes), inboxBytes: bytes, wake: make(chan struct{}, 1)}
+func newLoop(inbox, crowdInbox *memory.Claim) *loop {
+	return &loop{inbox: inbox, crowdInbox: crowdInbox, wake: make(chan struct{}, 1)}
 }
 
 func (l *loop) stalledFor() time.Duration { return time.Duration(l.stalled.Load()) }
@@ -85,12 +79,12 @@ func (l *loop) deliverLast(ctx context.Context, receive func(), sizeBytes int) {
 	l.admit(ctx, l.crowdInbox, receive, sizeBytes, func(f func()) { l.add(&l.crowd, f) })
 }
 
-func (l *loop) admit(ctx context.Context, inbox *semaphore.Weighted, receive func(), sizeBytes int, post func(func())) {
-	weight := min(int64(sizeBytes+eventOverheadBytes), l.inboxBytes)
-	if inbox.Acquire(ctx, weight) == nil {
+func (l *loop) admit(ctx context.Context, inbox *memory.Claim, receive func(), sizeBytes int, post func(func())) {
+	weight := int64(sizeBytes + eventOverheadBytes)
+	if inbox.Take(ctx, weight) == nil {
 		post(func() {
 			receive()
-			inbox.Release(weight)
+			inbox.Add(-weight)
 		})
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 func TestAPostponedMessageWaitsForItsTimeOrGoesAheadOfTheNextEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLoop(MinMemoryBytes)
+		l := newLoop(memory.Fixed(4<<20), nil)
 		var ran []string
 		turn := func() time.Duration {
 			began := time.Now()

@@ -14,7 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
-// This file divides a process's memory budget, and holds a node to it.
+// This file divides a process's memory budget, and holds it to that.
 
 const (
 	// MinMemoryBytes is the smallest budget in which a process works.
@@ -37,10 +37,7 @@ const (
 	coreBytes = 64 << 20
 	// What a node has queued for one peer takes at most one part in queueShare of its budget.
 	queueShare = 16
-	// The connections of each HTTP port hold at most one part in httpPortShare of the budget,
-	// and the strangers on the peer port one in peerPortShare.
-	httpPortShare, peerPortShare = 8, 16
-	// shortRetry is how often a node that is short of memory collects to see if it still is.
+	// shortRetry is how often a process that is short of memory collects to see if it still is.
 	shortRetry = 500 * time.Millisecond
 	// What huge pages hide is measured at each collection, or after hiddenInterval. It counts as up to one
 	// part in hiddenShare of the budget. More than that has another cause, such as the race detector.
@@ -107,9 +104,21 @@ func (s signal) raise() {
 	}
 }
 
-// governMemory tells a node after each collection how far it is over its memory, until ctx ends.
-// What the node holds outside the heap comes out of the runtime's limit, as soon as it has grown.
-func (p *process) governMemory(ctx context.Context, n *node.Node, grown signal) {
+// A role is a process's machine, as a user of memory. See node.Node.
+type role interface {
+	OutsideBytes() int64
+	Squeeze(overBytes, slackBytes int64) (spareBytes int64)
+}
+
+// withoutCaches is a role that gives nothing up, and holds so many bytes outside the heap.
+type withoutCaches int64
+
+func (w withoutCaches) OutsideBytes() int64    { return int64(w) }
+func (withoutCaches) Squeeze(_, _ int64) int64 { return 0 }
+
+// governMemory measures the process after each collection, until ctx ends. It has the caches give way, and settles the account.
+// What the role holds outside the heap comes out of the runtime's limit, as soon as it has grown.
+func (p *process) governMemory(ctx context.Context, n role, grown signal) {
 	limitBytes := debug.SetMemoryLimit(-1)
 	for {
 		var retry <-chan time.Time
@@ -117,7 +126,9 @@ func (p *process) governMemory(ctx context.Context, n *node.Node, grown signal) 
 		held, heapBytes, collected := heldBytes(), limitBytes-n.OutsideBytes()-hidden, nextCollection()
 		bestBytes := max(heapBytes/garbageShare, limitBytes/wholeGarbageShare, minGarbageBytes)
 		leastBytes := max(heapBytes/minGarbageShare, minGarbageBytes)
-		short := n.Squeeze(held+bestBytes-heapBytes, bestBytes-leastBytes)
+		roomBytes := heapBytes - leastBytes - held + n.Squeeze(held+bestBytes-heapBytes, bestBytes-leastBytes)
+		p.claims.account.Settle(roomBytes)
+		short := roomBytes < 0
 		if short {
 			retry = time.After(shortRetry) // It takes few writes, so it may make little garbage.
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
@@ -68,11 +69,11 @@ func (p *process) listenAt(addr string) (net.Listener, error) {
 
 func (p *process) serveHTTP(l ports, site http.Handler) {
 	files := openfiles.Of(p.Self.ID.IsSealer())
-	limits := conns.Limits{Connections: files.PublicPort, MemoryBytes: p.MemoryBytes / httpPortShare}
+	limits := conns.Limits{Connections: files.PublicPort, Memory: p.claims.readPort}
 	go func() { p.env.Fail(api.Serve(l.public, site, p.Log, limits)) }()
 	if l.publishers != nil {
 		config := p.credential.ServerConfig(tls.RequestClientCert, p.gate.registryTime)
-		limits := conns.Limits{Connections: files.PublisherPort, MemoryBytes: limits.MemoryBytes}
+		limits := conns.Limits{Connections: files.PublisherPort, Memory: p.claims.writePort}
 		go func() { p.env.Fail(api.ServeTLS(l.publishers, config, p.gate.isRevoked, site, p.Log, limits)) }()
 	}
 	if l.profile != nil {
@@ -80,7 +81,7 @@ func (p *process) serveHTTP(l ports, site http.Handler) {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-		limits := conns.Limits{Connections: maxProfilers, MemoryBytes: limits.MemoryBytes}
+		limits := conns.Limits{Connections: maxProfilers, Memory: memory.Fixed(limits.Memory.Most())}
 		go func() { p.env.Fail(api.Serve(l.profile, mux, p.Log, limits)) }()
 	}
 }
@@ -154,7 +155,7 @@ type nodeSite struct {
 // metrics returns the figures that every process has.
 func (p *process) metrics() []api.Metric {
 	stats := &p.env.Stats
-	return []api.Metric{
+	return append(p.claims.metrics(), []api.Metric{
 		{Name: "build_info", Help: "Always 1; its labels describe the program.", Value: 1, Labels: map[string]string{
 			"version": release.Name(), "oldest_format": fmt.Sprint(release.Oldest), "newest_format": fmt.Sprint(release.Newest),
 		}},
@@ -164,7 +165,7 @@ func (p *process) metrics() []api.Metric {
 		{Name: "peer_sent_bytes_total", Help: "Bytes of messages queued for nodes and sealers.", Counter: true, Value: float64(stats.SentBytes.Load())},
 		{Name: "peer_received_bytes_total", Help: "Bytes of messages from nodes and sealers.", Counter: true, Value: float64(stats.ReceivedBytes.Load())},
 		{Name: "peer_dropped_messages_total", Help: "Messages that found no room in a queue, or no address.", Counter: true, Value: float64(stats.Dropped.Load())},
-	}
+	}...)
 }
 
 // IsLoopback reports whether a host is this machine by its very name.

@@ -50,7 +50,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	n, err := p.newNode(ctx, disk, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: p.lastResort(spares),
 		Gate: p.env.sched.Gate(), Crowded: p.env.sched.Gate().Crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
-		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within, Grown: grown.raise,
+		Account: p.claims.account, MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within, Grown: grown.raise,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
 		return nil, nil, withAdvice(outgrown)
@@ -76,7 +76,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	opened := time.Now()
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Outcomes: n.Outcomes(), RoundGap: p.Settings.SealGap(),
-		MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
+		Replies: p.claims.replies, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
 		Stuck: func() bool { return n.Status().Stuck }, Reach: p.env.reach.Load,
 		Metrics: func() []api.Metric {
 			serving := api.Metric{Name: "serving_seconds", Help: "Time since this start opened the node's disk.", Value: time.Since(opened).Seconds()}
@@ -134,6 +134,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	if need := s.NeededBytes(); need > p.liveBytes() {
 		return nil, nil, withLeastBudget(errors.New("the registry's shards do not fit the sealer's memory"), Resources.liveBytes, need)
 	}
+	go p.governMemory(ctx, withoutCaches(0), nil)
 	desk.Sealer = s
 	s.ExpectProbes()
 	p.gate.revoked.Store(s.Revocations())

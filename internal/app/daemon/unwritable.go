@@ -84,7 +84,7 @@ func (p *process) lock(ctx context.Context) (locks, error) {
 	site := p.unwritableSite(err)
 	go func() {
 		// It ends when the listener is closed.
-		_ = api.Serve(public, site, p.Log, conns.Limits{Connections: maxWaitingScrapers, MemoryBytes: p.MemoryBytes / httpPortShare})
+		_ = api.Serve(public, site, p.Log, conns.Limits{Connections: maxWaitingScrapers, Memory: p.claims.readPort})
 	}()
 	for durable.RefusesWrites(err) {
 		if !wait.For(ctx, unwritableRest) {

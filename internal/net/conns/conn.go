@@ -79,16 +79,16 @@ func (c *Conn) Charge(bytes int64) {
 	if c == nil || !c.add(bytes) {
 		return
 	}
-	if p := c.port; p.heldBytes.Load() > p.limits.MemoryBytes {
+	if p, claim := c.port, c.port.limits.Memory; claim.Held() > claim.Limit() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		most := 2*p.limits.MemoryBytes + p.limits.MemoryBytes/headShare
+		most := 2*claim.Most() + claim.Most()/headShare
 		// A search that has found only the busy is not made again for each of their requests.
-		if p.heldBytes.Load() > most || !c.isLight() && !c.trusted.Load() || now()-p.chargedAt >= retryPause {
+		if claim.Held() > most || !c.isLight() && !c.trusted.Load() || now()-p.chargedAt >= retryPause {
 			if !p.makeRoom(c, 0, 0, 0, true) {
 				p.chargedAt = now()
 			}
-			if p.heldBytes.Load() > most {
+			if claim.Held() > most {
 				p.makeRoom(c, 0, 0, 0, false)
 			}
 		}
@@ -104,13 +104,14 @@ func (c *Conn) Reserve(bytes int64) (counted int64, ok bool) {
 		return 0, true
 	}
 	p := c.port
-	counted = min(bytes, p.limits.MemoryBytes/2) // No body is too large for an idle port.
-	need := counted + p.limits.MemoryBytes/4
-	if c.trusted.Load() && p.trustedBytes.Load()+need <= p.limits.MemoryBytes {
+	limitBytes := p.limits.Memory.Limit()
+	counted = min(bytes, limitBytes/2) // No body is too large for an idle port.
+	need := counted + limitBytes/4
+	if c.trusted.Load() && p.trustedBytes.Load()+need <= limitBytes {
 		c.Charge(counted)
 		return counted, true
 	}
-	if p.heldBytes.Load()+need > p.limits.MemoryBytes {
+	if p.limits.Memory.Held()+need > limitBytes {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if now()-p.searchedAt < retryPause {
@@ -143,7 +144,7 @@ func (c *Conn) add(bytes int64) bool {
 // count is called with mu held.
 func (c *Conn) count(bytes int64) {
 	c.heldBytes += bytes
-	if c.port.heldBytes.Add(bytes); c.trusted.Load() {
+	if c.port.limits.Memory.Add(bytes); c.trusted.Load() {
 		c.port.trustedBytes.Add(bytes)
 	}
 }

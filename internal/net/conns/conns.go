@@ -18,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 const (
@@ -42,7 +44,8 @@ const (
 // Limits bound a Port.
 type Limits struct {
 	Connections int
-	MemoryBytes int64
+	// Memory is the port's own. While its limit is low, new connections and bodies wait or are refused. No busy one is closed for that.
+	Memory *memory.Claim
 	// Grace, unless zero, is how long a connection that is in its handshake is unused before it may
 	// be closed. New connections wait for that. ServeTLS sets it.
 	Grace time.Duration
@@ -54,9 +57,8 @@ type Limits struct {
 
 // A Port accepts connections within its Limits.
 type Port struct {
-	limits    Limits
-	heldBytes atomic.Int64
-	// trustedBytes is a part of heldBytes, and count is the size of open.
+	limits Limits
+	// trustedBytes is a part of its memory, and count is the size of open.
 	trustedBytes, count atomic.Int64
 
 	crowd crowd
@@ -101,7 +103,7 @@ func (p *Port) Serve(l net.Listener, log *slog.Logger, serve func(*Conn)) error 
 func (p *Port) awaitClosing() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.closingBytes > p.limits.MemoryBytes/closingShare {
+	for p.closingBytes > p.limits.Memory.Limit()/closingShare {
 		p.closed.Wait()
 	}
 }
@@ -186,11 +188,12 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared time.Durat
 	if connections > 0 && now() < p.lobbyUntil {
 		places -= (places - p.trusted) / lobbyShare
 	}
+	limitBytes := p.limits.Memory.Limit()
 	fits := func(spare int) bool {
 		// Anything fits in a port that is otherwise empty.
 		return len(p.open) == 0 || len(p.open) == 1 && counted ||
 			len(p.open)+connections*(1+spare*p.limits.Connections/evictShare) <= places &&
-				p.heldBytes.Load()+bytes+int64(spare)*p.limits.MemoryBytes/evictShare <= p.limits.MemoryBytes
+				p.limits.Memory.Held()+bytes+int64(spare)*limitBytes/evictShare <= limitBytes
 	}
 	if fits(0) {
 		return true

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 type socket struct {
@@ -49,7 +51,7 @@ func inBubble(t *testing.T, test func(t *testing.T)) {
 
 func TestTheLongestUnusedMakesRoom(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		p := NewPort(Limits{Connections: 4, MemoryBytes: 1 << 30})
+		p := NewPort(Limits{Connections: 4, Memory: memory.Fixed(1 << 30)})
 		all := admit(p, 4)
 		all[0].Use(0)
 		all[1].Use(time.Minute)
@@ -63,7 +65,7 @@ func TestTheLongestUnusedMakesRoom(t *testing.T) {
 
 func TestANewConnectionWaitsOutTheGrace(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		all := admit(NewPort(Limits{Connections: 2, MemoryBytes: 1 << 30, Grace: time.Second}), 3)
+		all := admit(NewPort(Limits{Connections: 2, Memory: memory.Fixed(1 << 30), Grace: time.Second}), 3)
 		if now() < time.Second {
 			t.Errorf("the third got in after %v", now())
 		}
@@ -74,7 +76,7 @@ func TestANewConnectionWaitsOutTheGrace(t *testing.T) {
 func TestChargesCloseOthersAndReservationsOnlyTheStalled(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const limit = 100 * openBytes
-		p := NewPort(Limits{Connections: 100, MemoryBytes: limit})
+		p := NewPort(Limits{Connections: 100, Memory: memory.Fixed(limit)})
 		all := admit(p, 4)
 		if _, ok := all[0].Reserve(10 * limit); !ok {
 			t.Error("an idle port refused a body")
@@ -93,14 +95,14 @@ func TestChargesCloseOthersAndReservationsOnlyTheStalled(t *testing.T) {
 		wantOpen(t, all, "---o")
 		all[1].Free(limit / 2)
 		all[1].Charge(1)
-		if all[3].Close(); p.heldBytes.Load() != 0 {
-			t.Errorf("an empty port holds %d bytes", p.heldBytes.Load())
+		if all[3].Close(); p.limits.Memory.Held() != 0 {
+			t.Errorf("an empty port holds %d bytes", p.limits.Memory.Held())
 		}
 	})
 }
 
 func TestTLSIsChargedForTheMostThatItHasHeld(t *testing.T) {
-	c := NewUnderTLS(NewPort(Limits{Connections: 1}).Admit(new(socket)), NewLine())
+	c := NewUnderTLS(NewPort(Limits{Connections: 1, Memory: memory.Fixed(0)}).Admit(new(socket)), NewLine())
 	for _, reads := range []int{1, 3, 2} {
 		for range reads {
 			_, _ = c.Read(make([]byte, 1000))
@@ -131,7 +133,7 @@ func TestClosedConnectionsCountUntilTheirRequestsEnd(t *testing.T) {
 		var served, told atomic.Int64
 		turn := make(chan struct{})
 		go func() {
-			_ = NewPort(Limits{Connections: crowd, MemoryBytes: room * openBytes}).Serve(&queueOfSockets{waiting: crowd}, nil, func(c *Conn) {
+			_ = NewPort(Limits{Connections: crowd, Memory: memory.Fixed(room * openBytes)}).Serve(&queueOfSockets{waiting: crowd}, nil, func(c *Conn) {
 				defer c.Close()
 				served.Add(1)
 				context.AfterFunc(NewContext(c), func() { told.Add(1) })
@@ -145,5 +147,31 @@ func TestClosedConnectionsCountUntilTheirRequestsEnd(t *testing.T) {
 		if synctest.Wait(); served.Load() != crowd {
 			t.Errorf("in the end %d were served, want %d", served.Load(), crowd)
 		}
+	})
+}
+
+func TestACrowdWaitsForMemoryThatOthersHoldAndNoBusyConnectionIsClosed(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		account := memory.NewAccount(0)
+		p := NewPort(Limits{Connections: 100, Memory: account.Open("", openBytes, 100*openBytes), Busy: time.Minute})
+		account.Settle(4*openBytes + openBytes/2)
+		all := admit(p, 4)
+		var admitted atomic.Bool
+		go func() {
+			p.Admit(new(socket))
+			admitted.Store(true)
+		}()
+		account.Settle(-100 * openBytes)
+		for _, c := range all {
+			c.Charge(100)
+		}
+		if time.Sleep(time.Second); admitted.Load() {
+			t.Error("a connection came in without memory for it")
+		}
+		account.Settle(2 * openBytes)
+		if time.Sleep(time.Second); !admitted.Load() {
+			t.Error("it still waits, though there is room")
+		}
+		wantOpen(t, all, "oooo")
 	})
 }

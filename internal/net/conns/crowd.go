@@ -85,7 +85,7 @@ func (c *Conn) isBusy(at time.Duration) bool {
 	if busy == 0 || c.port.limits.Grace != 0 { // A port with handshakes is not for strangers.
 		return false
 	}
-	return (unused < busy || unused < answerGrace && !c.isSilent(at)) && (c.isLight() || c.port.heldBytes.Load() <= c.port.limits.MemoryBytes)
+	return (unused < busy || unused < answerGrace && !c.isSilent(at)) && (c.isLight() || c.port.limits.Memory.Held() <= c.port.limits.Memory.Most())
 }
 
 // A Turn says whose a connection's next step is.

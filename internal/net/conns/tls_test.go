@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 func from(ip string) *socket { return &socket{from: net.ParseIP(ip)} }
@@ -50,7 +52,7 @@ func TestOnlyAStrangerPaysForWhatItSends(t *testing.T) {
 		const turns = 1000
 		for trusted, want := range map[bool]time.Duration{true: 0, false: (turns - burstTurns) * turnTime()} {
 			for _, size := range []int{1, 4 * turnBytes} {
-				c, began := NewUnderTLS(NewPort(Limits{MemoryBytes: 1 << 30}).Admit(new(socket)), NewLine()), time.Now()
+				c, began := NewUnderTLS(NewPort(Limits{Memory: memory.Fixed(1 << 30)}).Admit(new(socket)), NewLine()), time.Now()
 				_ = c.Settle(trusted)
 				for range turns * turnBytes / max(size, leastReadBytes) {
 					_, _ = c.Read(make([]byte, size))
@@ -66,7 +68,7 @@ func TestOnlyAStrangerPaysForWhatItSends(t *testing.T) {
 func TestStrangersLeaveATrustedConnectionItsPlaceAndItsMemory(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const places = 100
-		p := NewPort(Limits{Connections: 1000, MemoryBytes: places * openBytes, Grace: handshakeGrace})
+		p := NewPort(Limits{Connections: 1000, Memory: memory.Fixed(places * openBytes), Grace: handshakeGrace})
 		trusted, far := p.Admit(from("192.0.2.9")), p.Admit(from("192.0.2.1"))
 		trusted.settle(true)
 		for range 5 * places {
@@ -81,7 +83,7 @@ func TestStrangersLeaveATrustedConnectionItsPlaceAndItsMemory(t *testing.T) {
 
 func TestAnIdleConnectionMakesRoomBeforeAHandshake(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		p := NewPort(Limits{Connections: 3, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+		p := NewPort(Limits{Connections: 3, Memory: memory.Fixed(1 << 30), Grace: handshakeGrace})
 		idle, busy := p.Admit(from("192.0.2.1")), p.Admit(from("192.0.2.2"))
 		idle.settle(true)
 		busy.settle(true)
@@ -93,7 +95,7 @@ func TestAnIdleConnectionMakesRoomBeforeAHandshake(t *testing.T) {
 
 func TestTheLobbyTakesNoPlaceFromATrustedConnection(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		p := NewPort(Limits{Connections: 256, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+		p := NewPort(Limits{Connections: 256, Memory: memory.Fixed(1 << 30), Grace: handshakeGrace})
 		trusted := make([]*Conn, 230)
 		for i := range trusted {
 			trusted[i] = p.Admit(from("192.0.2.1"))
@@ -110,7 +112,7 @@ func TestNoWriteIsCutForRoomToSpare(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		for _, publishers := range []int{230, 250, 255} {
 			for _, stranger := range []string{"192.0.2.9", "192.0.2.1"} {
-				p := NewPort(Limits{Connections: 256, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+				p := NewPort(Limits{Connections: 256, Memory: memory.Fixed(1 << 30), Grace: handshakeGrace})
 				trusted := make([]*Conn, publishers)
 				for i := range trusted {
 					trusted[i] = p.Admit(from("192.0.2.1"))
@@ -131,7 +133,7 @@ func TestNoWriteIsCutForRoomToSpare(t *testing.T) {
 // Strangers that keep asking are never unused, and still keep nobody out.
 func TestOnlyAHandshakeHasAGrace(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		p := NewPort(Limits{Connections: 2, MemoryBytes: 1 << 30, Grace: time.Hour})
+		p := NewPort(Limits{Connections: 2, Memory: memory.Fixed(1 << 30), Grace: time.Hour})
 		all, began := admit(p, 2), time.Now()
 		all[0].settle(false)
 		wantOpen(t, append(all, admit(p, 1)...), "-oo")
@@ -172,7 +174,7 @@ func testSilentCrowd(t *testing.T, memoryBytes int64) {
 	l, other, open := listener{sockets: make(chan net.Conn)}, from("192.0.2.1"), new(atomic.Int64)
 	served, began := make(chan time.Duration, 1), time.Now()
 	go func() {
-		_ = ServeTLS(l, slog.New(slog.DiscardHandler), Limits{Connections: files, MemoryBytes: memoryBytes}, func(c *UnderTLS) {
+		_ = ServeTLS(l, slog.New(slog.DiscardHandler), Limits{Connections: files, Memory: memory.Fixed(memoryBytes)}, func(c *UnderTLS) {
 			context.AfterFunc(c.present, c.Leave) // A server's read would fail.
 			if c.source == sourceOf(other) {
 				served <- time.Since(began)
@@ -200,7 +202,7 @@ func testSilentCrowd(t *testing.T, memoryBytes int64) {
 
 func TestAKnownSourceKeepsItsShareAmongManyOthers(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		p, line, waiting := NewPort(Limits{Connections: 10, MemoryBytes: 1 << 30, Grace: handshakeGrace}), NewLine(), newLobby()
+		p, line, waiting := NewPort(Limits{Connections: 10, Memory: memory.Fixed(1 << 30), Grace: handshakeGrace}), NewLine(), newLobby()
 		p.Admit(from("192.0.2.1")).settle(true)
 		ours, room := p.Admit(from("192.0.2.1")), func() int { return 1000 }
 		ctx, cancel := context.WithCancel(t.Context())
@@ -230,7 +232,7 @@ func TestAKnownSourceKeepsItsShareAmongManyOthers(t *testing.T) {
 func TestAnIdlePublisherYieldsItsRoomOnlyToAnother(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const places = 8
-		p := NewPort(Limits{Connections: 100, MemoryBytes: places * openBytes, Grace: handshakeGrace})
+		p := NewPort(Limits{Connections: 100, Memory: memory.Fixed(places * openBytes), Grace: handshakeGrace})
 		all := admit(p, places-1)
 		stranger, writer := all[0], all[1]
 		stranger.settle(false)
@@ -261,7 +263,7 @@ func TestAnIdlePublisherYieldsItsRoomOnlyToAnother(t *testing.T) {
 func TestMoreWritersThanPlacesTakeTurns(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		const places, writers = 500, 900
-		p := NewPort(Limits{Connections: places, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+		p := NewPort(Limits{Connections: places, Memory: memory.Fixed(1 << 30), Grace: handshakeGrace})
 		var cut atomic.Int32
 		var writes sync.WaitGroup
 		began := time.Now()

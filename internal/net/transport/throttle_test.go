@@ -13,12 +13,13 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 func (th *throttle) greet(name string) (net.Conn, error) {
 	near, far := net.Pipe()
 	far.Close()
-	c := &throttled{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(near), conns.NewLine()), throttle: th}
+	c := &throttled{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{Memory: memory.Fixed(0)}).Admit(near), conns.NewLine()), throttle: th}
 	_, err := th.enter(&tls.ClientHelloInfo{Conn: conns.JoinRecords(c), ServerName: name})
 	return c, err
 }

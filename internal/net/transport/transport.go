@@ -28,6 +28,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/retry"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -71,8 +72,8 @@ type Config struct {
 	RootTime func() time.Time
 	// QueueBytes, unless zero, is how much may wait to be sent to one peer.
 	QueueBytes int
-	// StrangerBytes, unless zero, is the memory for connections that are not yet known to be a peer's.
-	StrangerBytes int64
+	// StrangerMemory, unless nil, is the memory for connections that are not yet known to be a peer's.
+	StrangerMemory *memory.Claim
 	// Host, if set, answers visits.
 	Host Host
 	// Greeting, unless zero, takes the place of this program's with the format in use.
@@ -136,7 +137,7 @@ func New(ctx context.Context, config Config) *Transport {
 	return &Transport{
 		dialer: dial.Dialer{Timeout: connectTimeout},
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
-		strangers: conns.Limits{Connections: files.Handshakes, MemoryBytes: cmp.Or(config.StrangerBytes, defaultStrangerBytes)},
+		strangers: conns.Limits{Connections: files.Handshakes, Memory: cmp.Or(config.StrangerMemory, memory.Fixed(defaultStrangerBytes))},
 		nodes:     semaphore.NewWeighted(int64(files.Nodes)),
 		unused:    newPlaces(files.Nodes),
 		visits:    semaphore.NewWeighted(int64(files.Visits)),

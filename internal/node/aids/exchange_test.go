@@ -1,7 +1,6 @@
 package aids
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/nodetest"
 	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A rig is an Exchange on a member of one shard. It stands in for the host.
@@ -30,7 +30,7 @@ func (*rig) SealedAt() time.Duration       { return 0 }
 func newRig(t *testing.T, primary wire.Peer) *rig {
 	r := &rig{Node: nodetest.New(t)}
 	r.shard = r.Serve(nodetest.State(0, primary))
-	r.exchange = NewExchange(r.Env, r.Session, r.Shards, r.Peers, r.Store, intake.NewAllowance(nodetest.Interval, 1, 1<<30, new(atomic.Int64)), r)
+	r.exchange = NewExchange(r.Env, r.Session, r.Shards, r.Peers, r.Store, intake.NewAllowance(nodetest.Interval, 1, memory.Fixed(1<<30)), r)
 	return r
 }
 

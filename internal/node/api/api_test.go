@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
@@ -93,7 +94,7 @@ func newGatedSite(t *testing.T, gate *sched.Gate) *site {
 		public, write := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
 		public.URL, write.URL = "http://"+public.Listener.Addr().String(), "https://"+write.Listener.Addr().String()
 		config := s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.RequestClientCert, n.Reads.RegistryTime)
-		limits := conns.Limits{Connections: 4096, MemoryBytes: 32 << 20}
+		limits := conns.Limits{Connections: 4096, Memory: memory.Fixed(32 << 20)}
 		go func() { _ = api.Serve(public.Listener, handler, slog.Default(), limits) }()
 		go func() {
 			_ = api.ServeTLS(write.Listener, config, new(pki.Revocations).Covers, handler, slog.Default(), limits)

@@ -5,13 +5,14 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // This file holds an archive's API, which is the part of a node's that serves proofs, and what nodes say of archives.
 
-// NewArchive returns the Server of the archive p. memoryBytes is as in Config.
-func NewArchive(p Process, prover Prover, memoryBytes int64) *Server {
-	s := newServer(Config{Self: p.Self, MemoryBytes: memoryBytes}, prover)
+// NewArchive returns the Server of the archive p. replies is as in Config.
+func NewArchive(p Process, prover Prover, replies *memory.Claim) *Server {
+	s := newServer(Config{Self: p.Self, Replies: replies}, prover)
 	s.meters = newMeters(p.Metrics)
 	s.addRoutes(map[string]*route{
 		httpwire.PathStats: {jsonOnly: true, get: func(x *exchange) error { return x.sendJSON(http.StatusOK, processStats(p.Self, p.Epoch())) }},

@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -34,7 +35,7 @@ type exchange struct {
 	askedAt time.Time
 	// The exchange has heldBytes of replyBytes, which is all or none of neededBytes.
 	// It may have a turn in its route's line.
-	replyBytes             *allowance
+	replyBytes             *memory.Claim
 	neededBytes, heldBytes int64
 	line                   *line.Line
 	permit                 line.Permit

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A startingProver holds all reads, as an archive does that has just started.
@@ -35,7 +36,7 @@ func TestShortReadsWaitNoLongerThanTheirConnection(t *testing.T) {
 		fmt.Sprintf("POST /v1/keys?format=bin HTTP/1.1\r\nHost: a\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s", httpwire.TypeBinary, len(body), body),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			port, served := conns.NewPort(conns.Limits{Connections: 1, MemoryBytes: 1 << 20}), make(chan struct{}, 1)
+			port, served := conns.NewPort(conns.Limits{Connections: 1, Memory: memory.Fixed(1 << 20)}), make(chan struct{}, 1)
 			near, far := net.Pipe()
 			go func() {
 				newHTTP1(s, slog.Default()).Serve(port.Admit(far))

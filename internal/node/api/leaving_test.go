@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A waiting is the only connection of a port, with writes that are undecided.
@@ -48,7 +49,7 @@ func withWaitingWrites(t *testing.T, connections, messages int, test func(*testi
 			now := time.Now()
 			synctest.Test(t, func(t *testing.T) {
 				time.Sleep(time.Until(now)) // The certificate is valid then.
-				w := &waiting{port: conns.NewPort(conns.Limits{Connections: connections, MemoryBytes: 1 << 20}), served: make(chan struct{}, 1)}
+				w := &waiting{port: conns.NewPort(conns.Limits{Connections: connections, Memory: memory.Fixed(1 << 20)}), served: make(chan struct{}, 1)}
 				s.decide = func(_ wire.Write, done func(wire.Result)) { w.decide = append(w.decide, done) }
 				node := s.Nodes[0]
 				http1 := server.Server{

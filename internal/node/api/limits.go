@@ -1,9 +1,6 @@
 package api
 
 import (
-	"cmp"
-	"sync/atomic"
-
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
@@ -12,10 +9,8 @@ import (
 // then counted here until its connection is charged for it.
 
 const (
-	// Large replies may hold maxHeldBytes, or one part in heldShare of the process's
-	// budget if that is less.
-	maxHeldBytes = 128 << 20
-	heldShare    = 16
+	// defaultReplyBytes is for the large replies of a Server that is given no claim.
+	defaultReplyBytes = 128 << 20
 	// smallBytes is the size up to which a reply is part of what any connection may hold.
 	smallBytes = 16 << 10
 	// lookupBytes is about what a batch needs for each key, beside its proof.
@@ -27,22 +22,12 @@ const (
 
 var errRepliesFull = httpwire.Errorf(httpwire.Overloaded, "too many large replies are in progress; try again soon")
 
-// An allowance is the bytes that requests share. Nobody queues for it. A request is refused
-// only while the others hold all of it, so that none is too large for an idle node.
-type allowance struct{ left atomic.Int64 }
-
-func newAllowance(budgetBytes int64) *allowance {
-	a := new(allowance)
-	a.left.Store(min(maxHeldBytes, cmp.Or(budgetBytes/heldShare, maxHeldBytes)))
-	return a
-}
-
-// hold adds bytes to what the reply needs. Unless that is little in all, it is taken from
-// the allowance until the reply is sent.
+// hold adds bytes to what the reply needs. Unless that is little in all, it is charged until the reply is sent.
+// Nobody queues for that. A request is refused only while the others hold all there is, so none is too large for an idle node.
 func (x *exchange) hold(bytes int64) error {
 	if more := x.neededBytes + bytes - x.heldBytes; x.neededBytes+bytes > smallBytes {
-		if left := &x.replyBytes.left; left.Add(-more)+more+x.heldBytes <= 0 {
-			left.Add(more)
+		if x.replyBytes.Add(more)-more-x.heldBytes >= x.replyBytes.Limit() {
+			x.replyBytes.Add(-more)
 			return errRepliesFull
 		}
 		x.heldBytes += more
@@ -73,7 +58,7 @@ func (x *exchange) awaitTurn() error {
 func (x *exchange) giveAllBack() {
 	x.permit.Leave()
 	if x.neededBytes = 0; x.heldBytes > 0 {
-		x.replyBytes.left.Add(x.heldBytes)
+		x.replyBytes.Add(-x.heldBytes)
 		x.heldBytes = 0
 	}
 }

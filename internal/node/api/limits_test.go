@@ -15,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A stalled body holds memory for what has arrived, and not for what it announced.
@@ -22,7 +23,7 @@ func TestBodyIsHeldAsItArrives(t *testing.T) {
 	const announced = 8 << 20
 	for _, test := range []struct{ sent, wantHeld int }{{1, firstBodyBytes}, {firstBodyBytes + 1, bodyGrowth * firstBodyBytes}, {announced, announced}} {
 		body := io.MultiReader(strings.NewReader(strings.Repeat("x", test.sent)), iotest.ErrReader(os.ErrDeadlineExceeded))
-		account := conns.NewPort(conns.Limits{Connections: 1, MemoryBytes: 4 * announced}).Admit(nil)
+		account := conns.NewPort(conns.Limits{Connections: 1, Memory: memory.Fixed(4 * announced)}).Admit(nil)
 		x := &exchange{r: httptest.NewRequest(http.MethodPost, "/", body), conn: account}
 		x.r.ContentLength = announced
 		got, err := x.readBody(announced)
@@ -42,15 +43,14 @@ func TestOverloadIsRefusedAndPasses(t *testing.T) {
 		s.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 		return w.Code
 	}
-	left := &s.replyBytes.left
 	for _, path := range []string{"/v1/key?key=large", "/v1/key?key=large&format=bin", "/v1/range?start=l&format=bin"} {
-		all := left.Swap(0)
+		all := s.replyBytes.Add(s.replyBytes.Limit())
 		if got, small := status(path), status("/v1/key?key=a"); got != http.StatusTooManyRequests || small != http.StatusOK {
 			t.Errorf("%s with nothing left: got %d, and %d for a small reply", path, got, small)
 		}
-		left.Add(all)
-		if got := status(path); got != http.StatusOK || left.Load() != all {
-			t.Errorf("%s: got %d, and %d of %d is left", path, got, left.Load(), all)
+		s.replyBytes.Add(-all)
+		if got := status(path); got != http.StatusOK || s.replyBytes.Held() != 0 {
+			t.Errorf("%s: got %d, and %d is left", path, got, s.replyBytes.Held())
 		}
 	}
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // BenchmarkExchange times a request and a reply of a proof's size, both sides
@@ -48,7 +49,7 @@ func BenchmarkExchange(b *testing.B) {
 		{"standard-to-standard", standard, (&http.Server{Handler: handler}).Serve},
 		{"lean-to-standard", lean, (&http.Server{Handler: handler}).Serve},
 		{"lean-to-lean", lean, func(l net.Listener) error {
-			return Serve(l, handler, log, conns.Limits{Connections: 4096, MemoryBytes: 1 << 30})
+			return Serve(l, handler, log, conns.Limits{Connections: 4096, Memory: memory.Fixed(1 << 30)})
 		}},
 	} {
 		l, err := net.Listen("tcp", "127.0.0.1:0")

@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 type lines chan string
@@ -31,7 +32,7 @@ func TestAPanicIsLoggedAsAnError(t *testing.T) {
 	}
 	defer l.Close()
 	credential := authority.Credential(t, pki.PeerIdentity(1))
-	limits := conns.Limits{Connections: 2, MemoryBytes: 1 << 20}
+	limits := conns.Limits{Connections: 2, Memory: memory.Fixed(1 << 20)}
 	go func() {
 		_ = ServeTLS(l, credential.ServerConfig(tls.RequestClientCert, time.Now), new(pki.Revocations).Covers, broken, slog.New(slog.NewTextHandler(logged, nil)), limits)
 	}()
@@ -56,7 +57,7 @@ func TestOnlyAPublisherInGoodStandingIsNoStranger(t *testing.T) {
 		near, far := net.Pipe()
 		client := tls.Client(near, authority.Credential(t, id).ClientConfig(func(pki.Identity) bool { return true }))
 		go func() { _ = client.Handshake() }()
-		port := conns.NewPort(conns.Limits{Connections: 2, MemoryBytes: 1 << 20})
+		port := conns.NewPort(conns.Limits{Connections: 2, Memory: memory.Fixed(1 << 20)})
 		stranger, newcomer := net.Pipe()
 		port.Admit(stranger).Use(time.Hour)
 		c, _, err := handshake(conns.NewUnderTLS(port.Admit(far), conns.NewLine()), config, revoked.Covers)

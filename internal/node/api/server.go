@@ -22,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -51,8 +52,8 @@ type Config struct {
 	Reads    *reads.Service
 	Writer   Writer
 	Outcomes Outcomes
-	// MemoryBytes is the whole process's budget. Zero means that it has none.
-	MemoryBytes int64
+	// Replies, unless nil, is the memory for large replies.
+	Replies *memory.Claim
 	// RoundGap is how far apart the Writer's rests end, or zero.
 	RoundGap time.Duration
 
@@ -74,7 +75,7 @@ type Server struct {
 	keyRoute    *route
 	keysRoute   *route
 	rangeRoute  *route
-	replyBytes  *allowance
+	replyBytes  *memory.Claim
 	publishers  publishers
 	senders     *senders
 	liveness    *liveness
@@ -143,7 +144,7 @@ func New(cfg Config) *Server {
 
 // newServer returns a Server with the routes that need only a Prover. It lacks its meters, and a call of addRoutes.
 func newServer(cfg Config, prover Prover) *Server {
-	s := &Server{cfg: cfg, prover: prover, replyBytes: newAllowance(cfg.MemoryBytes)}
+	s := &Server{cfg: cfg, prover: prover, replyBytes: cmp.Or(cfg.Replies, memory.Fixed(defaultReplyBytes))}
 	files := openfiles.Node()
 	s.liveness, s.forwarder = newLiveness(files.Probes), newPeerClient(files.Forwards, forwardTimeout)
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(prover.RegistryKey()) })

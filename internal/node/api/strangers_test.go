@@ -20,6 +20,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // Each of these replies is large only in sum, or has no proof to be measured by.
@@ -46,19 +47,19 @@ func TestRepliesOfSmallPartsAreCountedBeforeTheyAreBuilt(t *testing.T) {
 			s.ServeHTTP(w, r)
 			return w.Body.Len()
 		}
-		all := s.replyBytes.left.Swap(0)
+		all := s.replyBytes.Add(s.replyBytes.Limit())
 		if got := replyBytes(); got > smallBytes {
 			t.Errorf("%s with nothing left: built a reply of %d bytes", path, got)
 		}
-		s.replyBytes.left.Add(all)
-		if got := replyBytes(); got < 20*smallBytes/8 || s.replyBytes.left.Load() != all {
-			t.Errorf("%s: got %d bytes, and %d of %d is left", path, got, s.replyBytes.left.Load(), all)
+		s.replyBytes.Add(-all)
+		if got := replyBytes(); got < 20*smallBytes/8 || s.replyBytes.Held() != 0 {
+			t.Errorf("%s: got %d bytes, and %d are still held", path, got, s.replyBytes.Held())
 		}
 	}
 }
 
 func TestAReplyIsNotRefusedForWhatItHoldsItself(t *testing.T) {
-	shared := newAllowance(heldShare * 4 * smallBytes)
+	shared := memory.Fixed(4 * smallBytes)
 	first, second := &exchange{replyBytes: shared}, &exchange{replyBytes: shared}
 	for i := range 3 {
 		if err := first.hold(3 * smallBytes); err != nil {
@@ -133,23 +134,22 @@ func briefOfKeys(key string, times int) *server.ShortRequest {
 func TestALongReplyStaysCountedWhenItLeavesTheShortWay(t *testing.T) {
 	const valueBytes = 1 << 18
 	s, _ := oneRecord(t, valueBytes)
-	all := s.replyBytes.left.Load()
 	for _, sent := range []bool{false, true} {
 		for _, b := range []*server.ShortRequest{
 			briefOfKeys("k", 2),
 			{Method: http.MethodGet, Path: httpwire.PathKey, Query: "format=bin&key=k"},
 			{Method: http.MethodGet, Path: httpwire.PathRange, Query: "format=bin&start=k"},
 		} {
-			if s.ServeShort(b); all-s.replyBytes.left.Load() < valueBytes {
-				t.Fatalf("%s: %d bytes are counted", b.Path, all-s.replyBytes.left.Load())
+			if s.ServeShort(b); s.replyBytes.Held() < valueBytes {
+				t.Fatalf("%s: %d bytes are counted", b.Path, s.replyBytes.Held())
 			}
 			if w := httptest.NewRecorder(); sent {
 				if b.Handler.ServeHTTP(w, httptest.NewRequest(b.Method, b.Path+"?"+b.Query, nil)); w.Body.Len() < valueBytes {
 					t.Errorf("%s: got %q", b.Path, w.Body)
 				}
 			}
-			if b.Done(); s.replyBytes.left.Load() != all {
-				t.Fatalf("%s: afterwards %d of %d is left", b.Path, s.replyBytes.left.Load(), all)
+			if b.Done(); s.replyBytes.Held() != 0 {
+				t.Fatalf("%s: afterwards %d are still held", b.Path, s.replyBytes.Held())
 			}
 		}
 	}
@@ -169,13 +169,12 @@ func (p watchedProver) Keys(dst []byte, lookups []proving.Lookup, admit func(int
 func TestABatchCountsItsScratchMemoryBeforeItWaits(t *testing.T) {
 	const keys = 64
 	s, service := oneRecord(t, 1)
-	all := s.replyBytes.left.Load()
 	for path, body := range map[string][]byte{
 		"/v1/keys":          briefOfKeys("k", keys).Body,
 		"/v1/keys?shared=1": codec.Append(nil, &httpwire.Keys{Keys: slices.Repeat([][]byte{[]byte("k")}, keys)}),
 	} {
 		var counted int64
-		s.prover = watchedProver{service, func() { counted = all - s.replyBytes.left.Load() }}
+		s.prover = watchedProver{service, func() { counted = s.replyBytes.Held() }}
 		s.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)))
 		if want := reads.ScratchBytes(keys); counted < want {
 			t.Errorf("%s: counted %d bytes, want %d at least", path, counted, want)

@@ -11,7 +11,6 @@
 package intake
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -20,6 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/session"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // Room says whether the node has the disk and the memory for more writes.
@@ -101,9 +101,9 @@ func New(c Config) *Intake {
 }
 
 // NewAllowance returns that of a node with so many cores and so much memory for batches.
-func NewAllowance(interval time.Duration, cores int, memoryBytes int64, shortBytes *atomic.Int64) *pace.Allowance {
+func NewAllowance(interval time.Duration, cores int, batches *memory.Claim) *pace.Allowance {
 	return pace.NewAllowance(pace.Means{
-		Interval: interval, Cores: cores, MemoryBytes: memoryBytes, ShortBytes: shortBytes,
+		Interval: interval, Cores: cores, Memory: batches,
 		BatchBytes: replica.MaxBatchBytes, DecodedBytes: replica.DecodedWriteBytes,
 	})
 }

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/nodetest"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A rig is an Intake on a node that has one shard. It stands in for the room and the schedule.
@@ -44,7 +44,7 @@ func newRig(t *testing.T, primary wire.Peer) *rig {
 	r.shard = r.Serve(nodetest.State(0, primary))
 	r.in = New(Config{
 		Env: r.Env, Session: r.Session, Shards: r.Shards, Signatures: NewSignatures(r.Env, r.Session, r.Shards, checker, nil, nil),
-		Allowance: NewAllowance(nodetest.Interval, 1, 1<<30, new(atomic.Int64)), Room: r, Schedule: r,
+		Allowance: NewAllowance(nodetest.Interval, 1, memory.Fixed(1<<30)), Room: r, Schedule: r,
 		UnstoredBytes: func() int64 { return r.unstoredBytes },
 		Appealed: func(a Appeal) bool {
 			r.appeals = append(r.appeals, a)

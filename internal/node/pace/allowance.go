@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 const (
@@ -21,10 +23,10 @@ const (
 
 // Means are what a node has for its writes.
 type Means struct {
-	Interval    time.Duration // of the seals
-	Cores       int
-	MemoryBytes int64         // for batches
-	ShortBytes  *atomic.Int64 // by how much the node is short of memory
+	Interval time.Duration // of the seals
+	Cores    int
+	// Memory is charged for all the batches that the node holds. It may lead the claim's least, and by Borrow up to its most.
+	Memory *memory.Claim
 	// BatchBytes is the size of the largest batch, and DecodedBytes what a write takes beside its own size.
 	BatchBytes, DecodedBytes int64
 }
@@ -74,13 +76,14 @@ func NewAllowance(m Means) *Allowance {
 }
 
 func (m *Means) limitWith(borrowedBytes int64) int64 {
-	return max(m.BatchBytes, min(int64(m.Cores)*unsealedBytesPerCore, m.MemoryBytes+borrowedBytes))
+	return max(m.BatchBytes, min(int64(m.Cores)*unsealedBytesPerCore, m.Memory.Least()+borrowedBytes))
 }
 
-// Borrow is told, a few times a second, whether up to mostBytes of other memory are free for batches. The
+// Borrow is told, a few times a second, whether the store leaves its memory free for batches. The
 // limits follow over a few epochs, so that they never fall below what is already held.
-func (a *Allowance) Borrow(mostBytes int64, free bool) {
+func (a *Allowance) Borrow(free bool) {
 	const steps = 32
+	mostBytes := a.means.Memory.Most() - a.means.Memory.Least()
 	stepBytes := mostBytes/steps + 1
 	if !free {
 		stepBytes = -stepBytes
@@ -94,7 +97,7 @@ func (a *Allowance) Limit() int64 { return a.limitBytes }
 
 // OwnLimit returns the most that it leads now.
 func (a *Allowance) OwnLimit() int64 {
-	if shortBytes := a.means.ShortBytes.Load(); shortBytes > 0 {
+	if shortBytes := a.means.Memory.Lack(); shortBytes > 0 {
 		return int64(float64(a.limitBytes) / math.Pow(shortShare, min(1, float64(shortBytes)/float64(a.limitBytes))))
 	}
 	return a.limitBytes
@@ -121,6 +124,7 @@ func (a *Allowance) Arrived(bytes int64) { a.postedBytes.Add(-bytes) }
 // so a quarter of the room for batches is a safe share for its own. Sealed batches that
 // wait for the store take from that room, so a slow store slows the senders.
 func (a *Allowance) SizeWindow(unstoredBytes int64) {
+	a.means.Memory.Set(a.HeldBytes + unstoredBytes)
 	size, share := a.Speed.WriteBytes(), (a.HeldLimit()-unstoredBytes)/4
 	room := min(int64(float64(share)*size/(size+float64(a.means.DecodedBytes+a.OverheadBytes))), a.OwnLimit()/2)
 	if a.FittingWrites > 0 {

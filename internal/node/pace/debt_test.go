@@ -1,11 +1,11 @@
 package pace
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 func TestOnlyABackupThatMayCatchUpIsWaitedFor(t *testing.T) {
@@ -40,7 +40,7 @@ func TestOnlyABackupThatMayCatchUpIsWaitedFor(t *testing.T) {
 }
 
 func TestAStoreIsBehindOnlyIfAnEpochsWritesStayQueued(t *testing.T) {
-	a := NewAllowance(Means{Interval: interval, Cores: 1, MemoryBytes: 64 << 20, ShortBytes: new(atomic.Int64)})
+	a := NewAllowance(Means{Interval: interval, Cores: 1, Memory: memory.Fixed(64 << 20)})
 	much := a.HeldLimit() / 2
 	got := [...]bool{a.StoreBehind(0, interval), a.StoreBehind(much, interval*5/4), a.StoreBehind(much, interval*7/4)}
 	if want := [...]bool{false, false, true}; got != want {

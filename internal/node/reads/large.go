@@ -3,10 +3,10 @@ package reads
 import (
 	"context"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // This file keeps reads within their memory where pages have grown too large for a turn's share.
@@ -17,8 +17,7 @@ const pageCopies = 3
 // largePages is the room that reads of such pages share.
 type largePages struct {
 	largestBytes atomic.Int64
-	limitBytes   int64
-	room         *semaphore.Weighted
+	room         *memory.Claim
 }
 
 // SetLargestPage tells the Service the size of the largest page in its store.
@@ -38,17 +37,21 @@ func (p *largePages) take() (takenBytes int64, err error) {
 	if needBytes <= turnBytes {
 		return 0, nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), line.MaxWait)
-	defer cancel()
-	if takenBytes = min(needBytes, p.limitBytes); p.room.Acquire(ctx, takenBytes) != nil {
+	if !takeWithin(p.room, needBytes, line.MaxWait) {
 		return 0, line.ErrBusy
 	}
-	return takenBytes, nil
+	return needBytes, nil
+}
+
+func takeWithin(claim *memory.Claim, bytes int64, wait time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	return claim.Take(ctx, bytes) == nil
 }
 
 func (p *largePages) give(takenBytes int64) {
 	if takenBytes > 0 {
-		p.room.Release(takenBytes)
+		p.room.Add(-takenBytes)
 	}
 }
 

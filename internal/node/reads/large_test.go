@@ -5,10 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 func TestReadsOfLargePagesShareTheirMemory(t *testing.T) {
@@ -26,7 +25,7 @@ func TestReadsOfLargePagesShareTheirMemory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := &Service{
 				lines: newLines(2, memoryBytes), pages: newLRU[scheme.Scalar, *keptPage](memoryBytes / 4),
-				large: largePages{limitBytes: memoryBytes, room: semaphore.NewWeighted(memoryBytes)},
+				large: largePages{room: memory.Fixed(memoryBytes)},
 			}
 			s.SetLargestPage(test.pageBytes)
 			// Each read begins the next, so all are under way at once.

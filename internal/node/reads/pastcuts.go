@@ -167,6 +167,9 @@ func (s *Service) readRecord(epoch uint64, wanted func(*wire.SealedShard) bool) 
 	return r, nil
 }
 
+// storedShardBytes is about what the reader of a stored epoch holds for each of the node's shards.
+const storedShardBytes = 1 << 10
+
 // storedEpoch returns a provable epoch's root from the disk, and those of its shards that are
 // wanted. It checks the root's signatures, and the shards against the root.
 func (s *Service) storedEpoch(epoch uint64, wanted func(*wire.SealedShard) bool) (*Root, []wire.SealedShard, error) {
@@ -178,6 +181,11 @@ func (s *Service) storedEpoch(epoch uint64, wanted func(*wire.SealedShard) bool)
 		shards []wire.SealedShard
 	}
 	got, err := readPast(s, func() (got checked, err error) {
+		sizeBytes := int64(len(s.view.Load().holdings)) * storedShardBytes
+		if !takeWithin(s.cfg.StoredEpochs, sizeBytes, pastTimeout) {
+			return got, errPastSlow
+		}
+		defer s.cfg.StoredEpochs.Add(-sizeBytes)
 		defer func() {
 			if err != nil {
 				s.past.doubt(epochName(epoch))

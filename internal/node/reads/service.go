@@ -10,12 +10,12 @@
 package reads
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -27,6 +27,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/cache"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -46,7 +47,9 @@ type Config struct {
 	LogEpochs uint64
 	// MemoryBytes bounds the caches and the record of the window.
 	MemoryBytes int64
-	Cores       int // that the node computes on
+	// These are for the reads of pages that outgrow their turns, and of stored epochs. If nil, each has MemoryBytes.
+	LargePages, StoredEpochs *memory.Claim
+	Cores                    int // that the node computes on
 	// Gate, unless nil, keeps reads to their share of those.
 	Gate *sched.Gate
 
@@ -134,6 +137,7 @@ const (
 
 // New returns a Service that refuses every read until the first Publish.
 func New(cfg Config) (*Service, error) {
+	cfg.StoredEpochs = cmp.Or(cfg.StoredEpochs, memory.Fixed(cfg.MemoryBytes))
 	key, err := verify.ParseRegistryKey(cfg.Settings.RegistryKey)
 	if err != nil {
 		return nil, fmt.Errorf("reads: %w", err)
@@ -151,7 +155,7 @@ func New(cfg Config) (*Service, error) {
 		beyond:    rate.NewLimiter(rate.Every(refreshInterval), beyondBurst),
 		past:      newPast(),
 		lines:     newLines(cfg.Cores, cfg.MemoryBytes),
-		large:     largePages{limitBytes: cfg.MemoryBytes, room: semaphore.NewWeighted(cfg.MemoryBytes)},
+		large:     largePages{room: cmp.Or(cfg.LargePages, memory.Fixed(cfg.MemoryBytes))},
 		openings:  slotCache[opening]{limitBytes: cfg.MemoryBytes / 16 * openingsShare},
 		uppers:    slotCache[page.UpperNodes]{limitBytes: cfg.MemoryBytes / 16 * upperNodesShare},
 		pages:     newLRU[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -12,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A rig is Links on a holder of one shard. It stands in for the room and the checks.
@@ -32,7 +32,7 @@ func newRig(t *testing.T, state wire.ShardState) *rig {
 	r.shard = r.Serve(state)
 	r.links = New(Config{
 		Env: r.Env, Session: r.Session, Shards: r.Shards, Peers: r.Peers, Room: r,
-		Allowance: intake.NewAllowance(nodetest.Interval, 1, 1<<30, new(atomic.Int64)),
+		Allowance: intake.NewAllowance(nodetest.Interval, 1, memory.Fixed(1<<30)),
 		Check:     func(a intake.Arrival) { r.arrivals = append(r.arrivals, a) },
 		Promise:   func(*peers.Peer, *shards.Shard, *replica.Batch) wire.Promise { return 0 },
 		Shed:      none, UnstoredBytes: none, SlowDisk: no, Behind: no, ShortOfMemory: no,

@@ -1,48 +1,48 @@
 package space
 
 import (
-	"sync/atomic"
-
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/node/cache"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
-// This file keeps a node within its memory. Caches and queues have fixed parts of
-// it. What grows with the load is measured, and taken from the page cache and then
-// from new writes. What grows with the shards cannot be given up, and has a limit (fit.go).
+// This file keeps a node within its memory. What grows with the load has a claim on the process's account. The store's
+// cache has what those leave. What grows with the shards cannot be given up, and has a limit (fit.go).
 
-// Shares are the parts of a node's memory for caches and queues, in bytes.
+// Shares say how a node uses its memory.
 type Shares struct {
 	Store   int64
 	Led     int64 // more for the store, as far as the others leave it unused
-	Terms   int64
-	Reads   int64
-	Batches int64
-	Lent    int64 // more for batches, while the store has no use for it
 	Relay   int64 // only while shards are copied or mended
-	Hot     int64 // up to twice, and only while a shard is hot
 	Signers int64 // only for a crowd of publishers
+
+	Batches *memory.Claim
+	// The window's terms of full-size shards outgrow their least, and so do the read path's caches while a shard is hot.
+	Terms, Reads *memory.Claim
+	Hot          *memory.Claim // for other nodes' hot shards
+	// Reads take these for as long as they work.
+	LargePages, StoredEpochs *memory.Claim
 }
 
 // A node of smallNodeBytes lends nothing to batches.
 const smallNodeBytes = 128 << 20
 
-// Share divides a node's memory.
-func Share(memoryBytes int64) Shares {
+// Share opens a node's claims on an account of memoryBytes.
+func Share(account *memory.Account, memoryBytes int64) Shares {
 	percent := func(p int64) int64 { return memoryBytes * p / 100 }
 	return Shares{
-		Store: percent(55), Led: percent(55), Terms: percent(15), Reads: percent(10), Batches: percent(10),
-		Lent: max(0, memoryBytes-smallNodeBytes) * 15 / 100, Relay: percent(5), Hot: percent(15), Signers: percent(8),
+		Store: percent(55), Led: percent(55), Relay: percent(5), Signers: percent(8),
+		Batches:      account.Open("batches", percent(10), percent(10)+max(0, memoryBytes-smallNodeBytes)*15/100),
+		Terms:        account.Open("terms", percent(15), percent(30)),
+		Reads:        account.Open("reads", percent(10), percent(25)),
+		Hot:          account.Open("hot_shards", percent(15)/2, percent(30)),
+		LargePages:   account.Open("large_pages", 0, percent(10)),
+		StoredEpochs: account.Open("stored_epochs", 0, percent(15)),
 	}
-}
-
-// Reads is the read path, as a user of memory. See reads.Service.
-type Reads interface {
-	Pinch(short bool)
-	Stretch(bytes int64)
-	SetLargestPage(bytes int64)
 }
 
 // A Memory moves memory among a node's caches and queues.
@@ -51,21 +51,17 @@ type Memory struct {
 	shards *shards.Table
 	store  *store.Store
 	terms  *commitment.Budget
-	reads  Reads
-
-	shortBytes atomic.Int64 // what the last Squeeze took beyond all that the caches could give
+	reads  *reads.Service
+	cache  *cache.Cache
 }
 
 // NewMemory returns a Memory for users that have been given their shares.
-func NewMemory(shares Shares, table *shards.Table, store *store.Store, terms *commitment.Budget, reads Reads) *Memory {
-	return &Memory{shares: shares, shards: table, store: store, terms: terms, reads: reads}
+func NewMemory(shares Shares, table *shards.Table, store *store.Store, terms *commitment.Budget, reads *reads.Service, cache *cache.Cache) *Memory {
+	return &Memory{shares: shares, shards: table, store: store, terms: terms, reads: reads, cache: cache}
 }
 
-// Short reports whether the last Squeeze took more than the caches could give.
-func (m *Memory) Short() bool { return m.shortBytes.Load() > 0 }
-
-// ShortBytes returns by how much, for flow control to watch.
-func (m *Memory) ShortBytes() *atomic.Int64 { return &m.shortBytes }
+// Short reports whether the node holds more than it should, even with its caches at their least.
+func (m *Memory) Short() bool { return m.shares.Batches.Lack() > 0 }
 
 // Review fits the caches to the shards' pages, and lends the allowance what the store leaves.
 func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
@@ -82,34 +78,28 @@ func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
 		return s != nil && (s.Leads() || s.Listed() && s.Preferred())
 	})
 	// A node with large values has few records, and the memory for batches is all that limits its rate.
-	allowance.Borrow(m.shares.Lent, m.store.Ample() && !m.Short())
+	allowance.Borrow(m.store.Ample() && !m.Short())
+	m.fitCaches()
 }
 
-// Squeeze tells the node that the process holds overBytes more than is best, or if that is
-// negative how much more it may. If its caches cannot bring that down to slackBytes, it reports
-// that it is short, and takes fewer writes until a later call. Any goroutine may call it.
-func (m *Memory) Squeeze(overBytes, slackBytes int64) (short bool) {
-	m.shortBytes.Store(max(0, m.store.Squeeze(overBytes, slackBytes)-slackBytes))
-	short = m.Short()
+// fitCaches charges the caches beside the store's, and tells them how far they may grow.
+func (m *Memory) fitCaches() {
+	s := &m.shares
+	s.Terms.Set(m.terms.UsedBytes())
+	s.Reads.Set(m.reads.Counts().CacheBytes)
+	s.Hot.Set(m.cache.Counts().HeldBytes)
+	m.terms.Stretch(s.Terms.Limit() - s.Terms.Least())
+	m.reads.Stretch(s.Reads.Limit() - s.Reads.Least())
+}
+
+// Squeeze tells the node that the process holds overBytes more than is best, or if that is negative how much more it
+// may. Up to slackBytes more do no harm. It returns how much of what it held the store could give up. Any goroutine may call it.
+func (m *Memory) Squeeze(overBytes, slackBytes int64) (spareBytes int64) {
+	spareBytes = m.store.Squeeze(overBytes, slackBytes)
+	short := overBytes > slackBytes+spareBytes
 	m.terms.Spare(-overBytes)
 	m.terms.Pinch(short)
 	m.reads.Pinch(short)
-	// The window's terms of full-size shards outgrow their part, and take what they lack
-	// from the page cache. So do a hot shard's pages.
-	if short {
-		m.terms.Stretch(0)
-		m.reads.Stretch(0)
-	} else {
-		m.terms.Stretch(m.shares.Terms)
-		m.reads.Stretch(m.shares.Hot)
-	}
-	return short
-}
-
-// CacheBytes returns how much the node may hold of other nodes' hot shards. Any goroutine may call it.
-func (m *Memory) CacheBytes() int64 {
-	if m.Short() {
-		return m.shares.Hot / 2
-	}
-	return 2 * m.shares.Hot
+	m.fitCaches()
+	return spareBytes
 }

@@ -1,17 +1,17 @@
 package space
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/node/intake"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A core computes about 50,000 sorted inserts a second, as their primary and for two others.
 func TestAmpleMemoryLetsACoreTakeAnEpochOfSortedInserts(t *testing.T) {
 	const epochBytes = 2 * 50_000 * 256
-	a := intake.NewAllowance(2*time.Second, 1, 1<<30, new(atomic.Int64))
+	a := intake.NewAllowance(2*time.Second, 1, memory.Fixed(1<<30))
 	a.FinishedBytes = epochBytes
 	if a.SizeWindow(0); a.Window() <= epochBytes {
 		t.Errorf("the window is %d bytes, want room beyond the %d that wait for their seal", a.Window(), epochBytes)
@@ -20,7 +20,7 @@ func TestAmpleMemoryLetsACoreTakeAnEpochOfSortedInserts(t *testing.T) {
 
 func TestTheWindowNarrowsOnlyWhereItsInsertsCouldPassTheLimit(t *testing.T) {
 	const limitBytes, bytesPerPage = 32 << 20, 800
-	a := intake.NewAllowance(2*time.Second, 1, 8<<20, new(atomic.Int64))
+	a := intake.NewAllowance(2*time.Second, 1, memory.Fixed(8<<20))
 	a.FinishedBytes = 8 << 20
 	a.SizeWindow(0)
 	unlimited, need := a.Window(), &OutgrownError{ShardBytes: limitBytes, bytesPerPage: bytesPerPage}
@@ -37,7 +37,7 @@ func TestTheWindowNarrowsOnlyWhereItsInsertsCouldPassTheLimit(t *testing.T) {
 }
 
 func TestFinishedWritesMakeNoRoomWhileTheSealIsLate(t *testing.T) {
-	a := intake.NewAllowance(2*time.Second, 1, 1<<30, new(atomic.Int64))
+	a := intake.NewAllowance(2*time.Second, 1, memory.Fixed(1<<30))
 	a.FinishedBytes = 1 << 20
 	a.SizeWindow(0)
 	before := a.Window()

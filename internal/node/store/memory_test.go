@@ -23,12 +23,12 @@ func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
 	}
 	const some = 8 << 10
 	full := read()
-	if unmet, got := s.Squeeze(some, 0), read(); unmet != 0 || got > full-some {
-		t.Errorf("asked for %d of %d bytes, it lacks %d and keeps %d", some, full, unmet, got)
+	if spare, got := s.Squeeze(some, 0), read(); spare < some || got > full-some {
+		t.Errorf("asked for %d of %d bytes, it can spare %d and keeps %d", some, full, spare, got)
 	}
-	unmet, least := s.Squeeze(full, 0), read()
-	if unmet < s.Budget().FullBytes/3 || least == 0 {
-		t.Errorf("asked for all, it lacks %d and keeps %d, want it to keep its third", unmet, least)
+	spare, least := s.Squeeze(full, 0), read()
+	if full-spare < s.Budget().FullBytes/3 || least == 0 {
+		t.Errorf("asked for all, it can spare %d and keeps %d, want it to keep its third", spare, least)
 	}
 	if s.Squeeze(-full, 0); read() <= least {
 		t.Error("it did not grow back")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
@@ -76,7 +77,7 @@ func listen(t *testing.T, s *Server, cores, connections int) (string, *repeater)
 	t.Cleanup(func() { l.Close() })
 	h := &repeater{held: make(chan struct{}, cores-1), release: make(chan struct{})}
 	s.Handler = h
-	go func() { _ = s.Listen(l, conns.Limits{Connections: connections, MemoryBytes: 1 << 30}) }()
+	go func() { _ = s.Listen(l, conns.Limits{Connections: connections, Memory: memory.Fixed(1 << 30)}) }()
 	return l.Addr().String(), h
 }
 

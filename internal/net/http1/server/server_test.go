@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 func testHandler(w http.ResponseWriter, r *http.Request) {
@@ -61,7 +62,7 @@ func testServer() *Server {
 }
 
 func testPort() *conns.Port {
-	return conns.NewPort(conns.Limits{Connections: 64, MemoryBytes: 1 << 30})
+	return conns.NewPort(conns.Limits{Connections: 64, Memory: memory.Fixed(1 << 30)})
 }
 
 func serve(t *testing.T, s *Server) string {

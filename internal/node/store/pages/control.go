@@ -47,7 +47,7 @@ func (c Control) Close() {
 }
 
 // Squeeze moves the budget's limit as Store.Squeeze says, and evicts what is over it. Defragment should follow.
-func (c Control) Squeeze(bytes, slackBytes int64) (unmetBytes int64) {
+func (c Control) Squeeze(bytes, slackBytes int64) (spareBytes int64) {
 	s := c.s
 	heldBytes := s.cache.Bytes()
 	mostBytes := s.cache.FullBytes + min(s.cache.favouredBytes.Load(), s.cache.stretchBytes)
@@ -61,7 +61,7 @@ func (c Control) Squeeze(bytes, slackBytes int64) (unmetBytes int64) {
 	s.limitPending()
 	s.returnValueRoom()
 	s.cache.evict()
-	return max(0, bytes-max(0, heldBytes-limitBytes))
+	return max(0, heldBytes-s.cache.FullBytes/3)
 }
 
 // limitPending gives the pending rows most of what indexes and history leave. Only a store
