@@ -76,6 +76,9 @@ func (n *Node) Ask(request wire.Message) (wire.Message, error) { return n.sessio
 // OutsideBytes returns the memory that the node holds outside Go's heap.
 func (n *Node) OutsideBytes() int64 { return n.store.OutsideBytes() }
 
+// LeapBytes is [space.Memory.LeapBytes].
+func (n *Node) LeapBytes() int64 { return n.memory.LeapBytes() }
+
 // Squeeze is [space.Memory.Squeeze].
 func (n *Node) Squeeze(overBytes, slackBytes int64) (spareBytes int64) {
 	return n.memory.Squeeze(overBytes, slackBytes)

@@ -107,6 +107,7 @@ func (s signal) raise() {
 // A role is a process's machine, as a user of memory. See node.Node.
 type role interface {
 	OutsideBytes() int64
+	LeapBytes() int64
 	Squeeze(overBytes, slackBytes int64) (spareBytes int64)
 }
 
@@ -114,16 +115,19 @@ type role interface {
 type withoutCaches int64
 
 func (w withoutCaches) OutsideBytes() int64    { return int64(w) }
+func (withoutCaches) LeapBytes() int64         { return 0 }
 func (withoutCaches) Squeeze(_, _ int64) int64 { return 0 }
 
 // governMemory measures the process after each collection, until ctx ends. It has the caches give way, and settles the account.
 // What the role holds outside the heap comes out of the runtime's limit, as soon as it has grown.
 func (p *process) governMemory(ctx context.Context, n role, grown signal) {
 	limitBytes := debug.SetMemoryLimit(-1)
+	var hidden int64
+	mostHeapBytes := func() int64 { return limitBytes - n.OutsideBytes() - n.LeapBytes() - hidden }
 	for {
 		var retry <-chan time.Time
-		hidden := p.hiddenBytes(n.OutsideBytes())
-		held, heapBytes, collected := heldBytes(), limitBytes-n.OutsideBytes()-hidden, nextCollection()
+		hidden = p.hiddenBytes(n.OutsideBytes())
+		held, heapBytes, collected := heldBytes(), mostHeapBytes(), nextCollection()
 		bestBytes := max(heapBytes/garbageShare, limitBytes/wholeGarbageShare, minGarbageBytes)
 		leastBytes := max(heapBytes/minGarbageShare, minGarbageBytes)
 		roomBytes := heapBytes - leastBytes - held + n.Squeeze(held+bestBytes-heapBytes, bestBytes-leastBytes)
@@ -138,7 +142,7 @@ func (p *process) governMemory(ctx context.Context, n role, grown signal) {
 		for waiting := true; waiting; {
 			// At its limit the runtime collects without a pause, and a node that lags would never catch up
 			// and free what it holds. So the collector may always use the margin below the budget.
-			debug.SetMemoryLimit(max(limitBytes-n.OutsideBytes()-hidden, held+limitBytes/overshootShare))
+			debug.SetMemoryLimit(max(mostHeapBytes(), held+limitBytes/overshootShare))
 			select {
 			case <-ctx.Done():
 				return

@@ -1,6 +1,8 @@
 package space
 
 import (
+	"sync/atomic"
+
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/node/cache"
 	"github.com/shardroot/shardroot/internal/node/pace"
@@ -53,6 +55,8 @@ type Memory struct {
 	terms  *commitment.Budget
 	reads  *reads.Service
 	cache  *cache.Cache
+
+	largestPageBytes atomic.Int64
 }
 
 // NewMemory returns a Memory for users that have been given their shares.
@@ -63,6 +67,10 @@ func NewMemory(shares Shares, table *shards.Table, store *store.Store, terms *co
 // Short reports whether the node holds more than it should, even with its caches at their least.
 func (m *Memory) Short() bool { return m.shares.Batches.Lack() > 0 }
 
+// LeapBytes returns the size of the largest buffer that the node may make at once. The collector
+// sees that only afterwards, so the heap needs room for it beyond its limit. Any goroutine may call it.
+func (m *Memory) LeapBytes() int64 { return m.largestPageBytes.Load() / 4 * 5 }
+
 // Review fits the caches to the shards' pages, and lends the allowance what the store leaves.
 func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
 	m.terms.SetSlots(pages.Count)
@@ -72,6 +80,7 @@ func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
 		}
 	}
 	m.reads.SetLargestPage(pages.LargestBytes)
+	m.largestPageBytes.Store(pages.LargestBytes)
 	// The store keeps these shards' pages in memory. The preferred member is about to be handed its shard.
 	m.store.Lead(func(shard uint32) bool {
 		s := m.shards.Get(shard)

@@ -68,8 +68,8 @@ func (g *Gatherer) WantPage(i int, depth rows.Depth) (number int, sizeBytes int6
 	return g.Want(g.Set, g.Of.Dir().Fence(i), g.Of.Dir().Fence(i+1), g.Base.Seq, depth)
 }
 
-// Page appends page i to dst, given the Rows of its number. h.Other is overwritten.
-func (g *Gatherer) Page(dst rows.Entries, h *Hasher, i int, items []rows.Item) rows.Entries {
+// Page appends page i to dst, given the Rows of its number.
+func (g *Gatherer) Page(dst rows.Entries, i int, items []rows.Item) rows.Entries {
 	start, sizes := len(dst), g.source.Sizes(g.Of.Shard())
 	dst = rows.AppendEntries(sizes.RoomFor(dst), items)
 	if slot := g.Of.Dir().Slot(i); len(g.Deltas) > 0 && g.saved != nil && g.saved.Values().Get(slot) == g.Of.Values().Get(slot) {
@@ -77,8 +77,7 @@ func (g *Gatherer) Page(dst rows.Entries, h *Hasher, i int, items []rows.Item) r
 	}
 	for _, d := range g.Deltas {
 		if changes := state.ChangesWithin(d.Changes, g.Of.Dir().Fence(i), g.Of.Dir().Fence(i+1)); len(changes) > 0 {
-			h.Other = append(sizes.RoomFor(h.Other[:0]), dst[start:]...)
-			dst = dst[:start].AddChanged(h.Other, changes)
+			dst = dst.Change(start, changes)
 		}
 	}
 	return dst
@@ -124,7 +123,7 @@ func (g *Gatherer) EachAs(found func(number int) []rows.Item, count int, at func
 func (g *Gatherer) EachPage(h *Hasher, from, to int, depth rows.Depth, distrustful bool, yield func(i int, e rows.Entries, items []rows.Item) error) error {
 	var failure error
 	err := g.Each(to-from, func(k int) int { return from + k }, depth, func(k int, items []rows.Item) bool {
-		if h.Spare = g.Page(h.Spare[:0], h, from+k, items); distrustful {
+		if h.Spare = g.Page(h.Spare[:0], from+k, items); distrustful {
 			h.Spare.DropLeaves()
 		}
 		if failure = g.Check(h, from+k, h.Spare); failure == nil {

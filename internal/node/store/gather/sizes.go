@@ -14,6 +14,9 @@ import (
 // LargeBytes is the size, without values, from which a page is large.
 const LargeBytes = 64 << 10
 
+// Copies is how many a Gatherer holds of a page: as it was read, and put together.
+const Copies = 2
+
 // The room for a large page has one part in spareShare to spare.
 const spareShare = 8
 

@@ -410,15 +410,12 @@ func (b *application) edit(d *draft, order []int32) bool {
 	b.ahead.Step()
 	d.count += int32(b.Records - oldRecords)
 	d.shrunk, d.asOf = visited || b.Records < oldRecords, b.seq
-	if !d.present {
-		if len(d.entries) >= gather.LargeBytes { // To outgrow its room would take two more copies.
-			sizeBytes := len(d.entries)
-			for _, c := range b.changes[first:] {
-				sizeBytes += rows.EntryBytes + len(c.Key)
-			}
-			b.edited = slices.Grow(b.edited[:0], sizeBytes)
-		}
-		b.edited = append(b.cache.sizes.RoomFor(b.edited[:0]), d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
+	if !d.present && d.multiproof == nil && len(d.entries) >= gather.LargeBytes { // It is not worth a second copy.
+		b.read = d.entries.Change(firstAt, b.changes[first:])
+		d.entries = b.read
+		return true
+	} else if !d.present {
+		b.edited = append(b.edited[:0], d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
 		d.entries = b.edited
 		return true
 	}

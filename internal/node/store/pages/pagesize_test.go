@@ -73,9 +73,11 @@ func TestABatchTakesThreeCopiesOfALargePage(t *testing.T) {
 	}
 	v := seal(t, s, s.Empty(0, nil, nil), writes)
 	tidy(t, s)
+	// It is changed by a batch that is not stored yet, and then by another.
+	v = apply(t, s, v, []wire.Write{{Key: writes[1].Key, Value: []byte("w")}})
 	got := bytesToApply(t, s, v, []wire.Write{{Key: writes[0].Key, Value: []byte("w")}})
-	if pageBytes := uint64(s.LargestPageBytes(0)); got > 4*pageBytes {
-		t.Errorf("a batch took %d bytes to change a page of %d", got, pageBytes)
+	if pageBytes := uint64(s.LargestPageBytes(0)); got > 3*pageBytes {
+		t.Errorf("a batch took %d bytes to change a page of %d, and three copies are counted", got, pageBytes)
 	}
 }
 

@@ -99,7 +99,7 @@ func (s *Memory) recall(b *ShardCache, h *gather.Hasher, v *Version, i int, dist
 func (s *Memory) readPage(g *gather.Gatherer, h *gather.Hasher, i int, items []rows.Item, distrust func(entries)) error {
 	v := g.Of
 	s.pageReads.Add(1)
-	h.Spare = g.Page(h.Spare[:0], h, i, items)
+	h.Spare = g.Page(h.Spare[:0], i, items)
 	distrust(h.Spare)
 	if err := h.Check(&s.params, v, i, h.Spare); err != nil {
 		return g.Explain(err)

@@ -60,7 +60,7 @@ func (s *Memory) cachePages(b *ShardCache, v *Version, pages []int) {
 	sound := true
 	err := g.Each(len(pages), func(k int) int { return pages[k] }, rows.Heads, func(k int, items []rows.Item) bool {
 		i := pages[k]
-		h.Spare = g.Page(h.Spare[:0], h, i, items)
+		h.Spare = g.Page(h.Spare[:0], i, items)
 		s.cache.aheadBytes.Add(-int64(len(h.Spare) + cachedPageBytes))
 		sound = h.Check(&s.params, v, i, h.Spare) == nil
 		if slot := v.Dir().Slot(i); sound && !s.superseded(v, slot) {

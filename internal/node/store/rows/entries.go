@@ -195,6 +195,21 @@ func (e Entries) AddChanged(old Entries, changes []Change) Entries {
 	return append(e, old...)
 }
 
+// Change is AddChanged for the entries of e from an offset on, in e's own memory if that has the room.
+func (e Entries) Change(from int, changes []Change) Entries {
+	// Those entries move up by as much as the changes can add, so the result never overtakes them.
+	gap := 0
+	for i := range changes {
+		gap += EntryBytes + len(changes[i].Key)
+	}
+	if len(e)+gap > cap(e) {
+		return append(make(Entries, 0, len(e)+gap+len(e)/8), e[:from]...).AddChanged(e[from:], changes)
+	}
+	old := e[from+gap : len(e)+gap]
+	copy(old, e[from:])
+	return e[:from].AddChanged(old, changes)
+}
+
 // cellOf returns the one of two neighbours whose cell holds a key between them. Either may be missing.
 // To insert the key cuts that cell in two, and moves no other fence.
 func cellOf(key []byte, before, after Entries) Entries {

@@ -33,6 +33,10 @@ func TestOnlyTheLeavesWhoseFencesStayAreKept(t *testing.T) {
 		head, changes := Entries{}.AddChanged(nil, someChanges(1+rng.IntN(30), 1)), someChanges(1+rng.IntN(1+round%8), 2)
 		withLeaves(head)
 		edited := Entries{}.AddChanged(slices.Clone(head), changes)
+		room := append(make(Entries, 0, len(head)+rng.IntN(2000)), head...)
+		if !bytes.Equal(room.Change(0, changes), edited) {
+			t.Fatalf("round %d: the page differs when it is changed in its own memory", round)
+		}
 		var items []Item
 		for e, old := edited, (Cursor{From: head}); len(e) > 0; e = e.Rest() {
 			item := itemOf(e.Row(), 0, -1, 0)

@@ -132,7 +132,7 @@ func addShields(run *rows.Run, g *gather.Gatherer, i int, changes []rows.Change)
 		// A record that is damaged must not be taken for a deleted one. But the page may be whole without those rows.
 		h := gather.NewHasher()
 		defer h.Release()
-		h.Spare = g.Page(h.Spare[:0], h, i, next)
+		h.Spare = g.Page(h.Spare[:0], i, next)
 		if err := g.Check(h, i, h.Spare); err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ func (s *Disk) verifyPages(v *Version, count int, at func(k int) int) (found sta
 	var failure error
 	err = g.EachAs(g.Stretches, count, at, rows.Heads, func(k int, items []rows.Item) bool {
 		i := at(k)
-		h.Spare = g.Page(h.Spare[:0], h, i, items)
+		h.Spare = g.Page(h.Spare[:0], i, items)
 		t, ok := h.MatchesAfresh(&s.params, v, i, h.Spare)
 		if !ok {
 			failure = gather.BadPage(v, i)

@@ -233,7 +233,7 @@ func eachInherited(g *gather.Gatherer, use func(row rows.Row, value []byte) erro
 	found := func(number int) []rows.Item {
 		items := g.Rows(number)
 		if g.Lost() && failure == nil { // A repair may have stored that block's rows again.
-			h.Spare = g.Page(h.Spare[:0], h, next, items)
+			h.Spare = g.Page(h.Spare[:0], next, items)
 			failure = g.Explain(g.Check(h, next, h.Spare))
 		}
 		next++

@@ -26,6 +26,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 	"github.com/shardroot/shardroot/internal/node/store/state"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A Version is the state of one shard after one batch.
@@ -68,6 +69,8 @@ type Config struct {
 	// Hints has the rows use hint files.
 	Hints  bool
 	Budget *budget.Budget
+	// LargePages, unless nil, is charged for the scrub of such pages.
+	LargePages *memory.Claim
 	// Cache returns a shard's. It is not called before Open has returned.
 	Cache func(shard uint32) Cache
 	// Damaged is told of a shard in which background work has met damage.
@@ -79,15 +82,16 @@ type Config struct {
 // A Disk has the stored versions of a node's shards. Any of its methods may wait for the disk, unless it says otherwise.
 // All are safe for concurrent use, except that one shard's Commit, Drop and Rebuild calls must follow each other.
 type Disk struct {
-	params  scheme.Params
-	dir     *disk.Dir
-	db      *rows.DB
-	edits   *seglog.Log
-	source  gather.Source
-	budget  *budget.Budget
-	cache   func(shard uint32) Cache
-	damaged func(shard uint32, err error)
-	orAside func(err error, shard uint32, seq uint64, read func(old *Disk) error) error
+	params     scheme.Params
+	dir        *disk.Dir
+	db         *rows.DB
+	edits      *seglog.Log
+	source     gather.Source
+	budget     *budget.Budget
+	largePages *memory.Claim
+	cache      func(shard uint32) Cache
+	damaged    func(shard uint32, err error)
+	orAside    func(err error, shard uint32, seq uint64, read func(old *Disk) error) error
 
 	// tombstones are those of dropped incarnations that have found no room yet. The lock of edits guards it.
 	tombstones []rows.SetID
@@ -114,7 +118,7 @@ type Disk struct {
 // Open reads what the folder holds of every shard, but for the records. It returns the Disk and its Control.
 func Open(c Config) (*Disk, Control, error) {
 	s := &Disk{
-		params: c.Params, dir: c.Dir, edits: c.Edits, budget: c.Budget, cache: c.Cache, damaged: c.Damaged, orAside: c.OrAside,
+		params: c.Params, dir: c.Dir, edits: c.Edits, budget: c.Budget, largePages: c.LargePages, cache: c.Cache, damaged: c.Damaged, orAside: c.OrAside,
 		shards: map[uint32]*history{}, shelf: map[NoteName]editRef{}, editBytes: map[uint32]int64{},
 	}
 	s.source = gather.Source{Params: c.Params, Index: Control{s}, Sizes: func(shard uint32) *gather.Sizes { return s.cache(shard).Sizes() }}

@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -34,6 +35,12 @@ func (s *Disk) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, er
 		if err := s.checkHead(v.Shard()); err != nil {
 			return nil, err
 		}
+	}
+	if sizeBytes := gather.Copies * s.source.Sizes(v.Shard()).LargestBytes(); sizeBytes > gather.GroupBytes && s.largePages != nil {
+		if err := s.largePages.Take(context.Background(), sizeBytes); err != nil {
+			return nil, err
+		}
+		defer s.largePages.Add(-sizeBytes)
 	}
 	g := s.source.Gather(v)
 	defer g.Release()
