@@ -10,9 +10,11 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -20,7 +22,8 @@ import (
 
 // What a replica holds however small the caches are, once it has led and been read.
 const (
-	replicaBytes = 12 << 10
+	// replicaBytes includes its part of the newest epochs, and of the notices that wait for a late loop.
+	replicaBytes = 17 << 10
 	// pageBytes is for a page's digest, its place in the cache and its terms.
 	pageBytes  = 320
 	pointBytes = 64
@@ -148,7 +151,7 @@ func (r *Room) reviewFit(need *OutgrownError) {
 	}
 	r.headroom.need = *need
 	r.headroom.leftBytes.Store(r.mostShardBytes() - need.ShardBytes)
-	r.allowance.FittingWrites = fittingWrites(need, limitBytes, r.session.Settings().PageRecords)
+	r.allowance.FittingWrites = fittingWrites(need, limitBytes, r.session.Settings().PageRecords, int64(r.allowance.Speed.WriteBytes()))
 	if need.ShardBytes <= limitBytes {
 		need = nil
 	} else if r.outgrown == nil {
@@ -164,10 +167,15 @@ func (r *Room) reviewFit(need *OutgrownError) {
 
 // fittingWrites returns how many writes a node may lead before it knows what they add. If all
 // are inserts, and its two peers lead as many, its shards end a sixteenth past their limit.
-func fittingWrites(need *OutgrownError, limitBytes int64, pageRecords int) int64 {
+// That also holds if all go to its largest page, and their keys are as long as a write of writeBytes can have.
+func fittingWrites(need *OutgrownError, limitBytes int64, pageRecords int, writeBytes int64) int64 {
 	leftBytes := max(0, limitBytes-need.ShardBytes) + limitBytes/16
 	pages := leftBytes / max(1, need.bytesPerPage)
-	return max(1, pages*int64(max(1, pageRecords/2))/3)
+	writes := pages * int64(max(1, pageRecords/2)) / 3
+	if need.LargestPageBytes > 0 {
+		writes = min(writes, leftBytes/((applyCopies+1)*(rows.EntryBytes+min(writeBytes, wire.MaxKeyBytes))))
+	}
+	return max(1, writes)
 }
 
 // isNews reports whether now differs enough from what was last told. The writes that

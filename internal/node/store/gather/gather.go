@@ -71,7 +71,7 @@ func (g *Gatherer) WantPage(i int, depth rows.Depth) (number int, sizeBytes int6
 // Page appends page i to dst, given the Rows of its number.
 func (g *Gatherer) Page(dst rows.Entries, i int, items []rows.Item) rows.Entries {
 	start, sizes := len(dst), g.source.Sizes(g.Of.Shard())
-	dst = rows.AppendEntries(sizes.RoomFor(dst), items)
+	dst = rows.AppendEntries(sizes.RoomFor(dst, 0), items)
 	if slot := g.Of.Dir().Slot(i); len(g.Deltas) > 0 && g.saved != nil && g.saved.Values().Get(slot) == g.Of.Values().Get(slot) {
 		return dst // Most pages are as they were saved.
 	}

@@ -23,6 +23,7 @@ func NewHasher() *Hasher { return hashers.Get() }
 // Release lets the next user have h.
 func (h *Hasher) Release() {
 	h.Reset()
+	h.Spare, h.Other = Rest(h.Spare), Rest(h.Other)
 	hashers.Put(h)
 }
 

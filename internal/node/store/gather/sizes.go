@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
@@ -75,14 +76,34 @@ func (z *Sizes) Together() int {
 	return GroupPages
 }
 
-// RoomFor returns e with the room for any of the shard's pages. If it grew by appending, a
+// A buffer of more than keptBytes is not kept with its user's scratch. There would be as many as have ever had such
+// a page, and not as many as have one at once. The last that was used is idleRoom, until the collector takes it.
+const keptBytes = 2 << 20
+
+var idleRoom atomic.Pointer[weak.Pointer[rows.Entries]]
+
+// RoomFor returns e with the room for any of the shard's pages, and moreBytes. If it grew by appending, a
 // large page would leave several times its size as garbage, faster than that is collected.
-func (z *Sizes) RoomFor(e rows.Entries) rows.Entries {
+func (z *Sizes) RoomFor(e rows.Entries, moreBytes int) rows.Entries {
 	largest := int(z.largest.Load())
-	if cap(e) >= largest {
+	if largest == 0 || cap(e) >= largest+moreBytes {
 		return e
 	}
-	return append(make(rows.Entries, 0, largest+largest/spareShare), e...)
+	if idle := idleRoom.Load(); idle != nil && largest+moreBytes > keptBytes && idleRoom.CompareAndSwap(idle, nil) {
+		if room := idle.Value(); room != nil && cap(*room) >= largest+moreBytes {
+			return append((*room)[:0], e...)
+		}
+	}
+	return append(make(rows.Entries, 0, largest+max(moreBytes, largest/spareShare)), e...)
+}
+
+// Rest returns what to keep of a buffer that is about to lie idle.
+func Rest(e rows.Entries) rows.Entries {
+	if cap(e) <= keptBytes {
+		return e
+	}
+	idleRoom.Store(new(weak.Make(new(e))))
+	return nil
 }
 
 // LargestBytes returns the size of the largest page, or zero if none is large.

@@ -82,6 +82,11 @@ func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) 
 	if how.guesses || len(writes) > 1 && writes[1].Condition == wire.IfChanged { // The records that it replaces may be wanted back.
 		b.horizon = min(b.horizon, seq-min(seq, recentBatches))
 	}
+	if b.cache.sizes.LargestBytes() > 0 {
+		for i := range writes {
+			b.growthBytes += rows.EntryBytes + len(writes[i].Key)
+		}
+	}
 	b.applied, b.changes = make([]bool, how.visitsFrom), make([]rows.Change, 0, how.visitsFrom)
 	for len(order) > 0 {
 		var group pageGroup
@@ -127,6 +132,7 @@ type application struct {
 	applied      []bool
 	changes      []rows.Change
 	garbageBytes int64
+	growthBytes  int // the most that the writes add to a large page
 	state.Totals
 	// These are for the state diff. rearranged has the drafts if the directory has changed.
 	replacedBytes int64
@@ -175,6 +181,7 @@ func (b *application) end() {
 	b.checker.Reset()
 	b.sparse.Reset()
 	b.ahead.Reset()
+	b.read, b.edited, b.checker.Spare = gather.Rest(b.read), gather.Rest(b.edited), gather.Rest(b.checker.Spare)
 	clear(b.dirty[:min(len(b.dirty)+gather.GroupPages, cap(b.dirty))])
 	clear(b.pages)
 	clear(b.fresh)

@@ -75,7 +75,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 func (b *application) readPage(g *gather.Gatherer, d *draft, items []rows.Item) error {
 	s, v, h := b.memory, b.from, b.checker
 	s.pageReads.Add(1)
-	b.read = g.Page(b.read[:0], d.from, items)
+	b.read = g.Page(b.cache.sizes.RoomFor(b.read[:0], b.growthBytes), d.from, items)
 	h.Reset()
 	d.entries, d.count = b.read, int32(h.AddBare(v.Dir().Fence(d.from), v.Dir().Fence(d.to), b.read))
 	h.Forest.Hash()

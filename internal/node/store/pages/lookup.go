@@ -136,7 +136,7 @@ func init() {
 		h := &looker{Hasher: gather.Hasher{Hasher: rows.NewHasher()}}
 		h.done = func() {
 			h.Reset()
-			h.trees, h.keys = h.trees[:0], h.keys[:0]
+			h.trees, h.keys, h.Spare = h.trees[:0], h.keys[:0], gather.Rest(h.Spare)
 			lookers.Put(h)
 		}
 		return h

@@ -83,9 +83,42 @@ func TestABatchTakesThreeCopiesOfALargePage(t *testing.T) {
 
 func bytesToApply(t *testing.T, s *store.Store, v *store.Version, writes []wire.Write) uint64 {
 	spare.Shed()
+	runtime.GC()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	apply(t, s, v, writes)
 	runtime.ReadMemStats(&after)
 	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestNoCopyOfALargePageOutlastsItsUse(t *testing.T) {
+	t.Chdir(t.TempDir())
+	options := testOptions(8, 2, 2)
+	options.MemoryBytes = 4 << 20
+	s := openStore(t, vfs.Default, options)
+	writes := puts(0, 24_000, []byte("v"))
+	for i := range writes {
+		writes[i].Key = append(writes[i].Key, make([]byte, 1000)...)
+	}
+	v := seal(t, s, s.Empty(0, nil, nil), writes)
+	tidy(t, s)
+	liveBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	spare.Shed()
+	before := liveBytes()
+	for range 2 { // A list of scratch starts afresh with its first item.
+		apply(t, s, v, []wire.Write{{Key: writes[0].Key, Value: []byte("w")}})
+		if _, err := s.Scrub(v, nil, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const scratchBytes = 11 << 20 // The readers keep 2 MiB each, and the hashers their trees.
+	if got, pageBytes := liveBytes()-before, s.LargestPageBytes(0); got > scratchBytes {
+		t.Errorf("%d bytes stay after work on a page of %d", got, pageBytes)
+	}
+	runtime.KeepAlive(writes)
 }
