@@ -3,11 +3,9 @@ package e2e
 import (
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/internal/testing/known"
