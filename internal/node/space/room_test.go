@@ -6,10 +6,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/nodetest"
-	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A rig is a Room on a node with one shard. It stands in for the disk, the log and the commits.
@@ -43,7 +44,7 @@ func newRig(t *testing.T, state wire.ShardState, maxShardBytes int64) *rig {
 	r.shard = r.Serve(state)
 	r.room = NewRoom(Config{
 		Env: r.Env, Session: r.Session, Shards: r.Shards, Peers: r.Peers, Params: nodetest.Params, Store: r.Store, Log: r, Commits: r,
-		Allowance: new(pace.Allowance), FS: measuredFS{r.FS, r}, MaxShardBytes: maxShardBytes,
+		Allowance: intake.NewAllowance(nodetest.Interval, 1, memory.Fixed(1<<30)), FS: measuredFS{r.FS, r}, MaxShardBytes: maxShardBytes,
 		Outgrown: func(e *OutgrownError) { r.told = append(r.told, e) },
 	})
 	return r

@@ -52,4 +52,3 @@ func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 		known.BugAtTimes(t, "overload-delays-taken-writes", lateWrites(t, c, "--rate=60000", "--reads-per-write=0"))
 	})
 }
-
