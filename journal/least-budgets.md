@@ -38,7 +38,7 @@ It had half of those rates, and also the fixes for stored epochs and the map. No
 | After a second flood and repair | 14 | 252 | 281 | 216 | Under 35 |
 
 Three cores never finished the first repair, and from then on roots came about every 20 s. We stopped the run there. **So 30 minutes within the least budgets are not shown.**
-[What passed them](bugs/overload-passes-the-least-budget.md) is an open bug.
+[What passed them](bugs/overload-passes-the-least-budget.md) was fixed later.
 
 ## At the default budget
 
@@ -60,4 +60,4 @@ No process used more than a quarter of its budget, so this run tests none of the
 
 ## One account for all memory
 
-That was not built. No cause that we found was a consumer which lacked a share. Each was a wrong size, a reference that kept something larger, or work outside any turn, and an account would have been told the same wrong sizes.
+That [came later](one-account.md). No cause that we found was a consumer which lacked a share. Each was a wrong size, a reference that kept something larger, or work outside any turn, and an account would have been told the same wrong sizes.

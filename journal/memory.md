@@ -96,7 +96,7 @@ A test of a node that is short of memory passed by 2 MiB of 128. We found two ca
 
 We first tried to unmap the pages of the program that no server uses. Linux 7 maps a file's cached pieces of 2 MiB whole, whatever the advice, and the resident size did not change.
 
-**One account, charged before each buffer is made, is still not built.** Both of the peaks that we have profiled were single buffers that no share counted, so it would have to cover the store's scratch memory too.
+**One account, charged before each buffer is made, [came later](one-account.md).** Both of the peaks that we have profiled were single buffers that no share counted, so it would have to cover the store's scratch memory too.
 
 ## Short by degrees
 

@@ -47,7 +47,18 @@ Three machines' processes shared four cores of a busy host, with 20,000 records 
 | 3a833e14 on its own folders | 3.2 | 3.2 | 3.0 |
 | Format 6 on the same folders | 6.4 | 6.3 | 6.8 |
 
-The difference is the three seconds for which a sealer listens for earlier releases. Reads came back after 0.9 to 2.7 s, and after 4.6 to 5.7 s. No large registry was measured.
+The difference is the three seconds for which a sealer listens for earlier releases. Reads came back after 0.9 to 2.7 s, and after 4.6 to 5.7 s.
+
+Dense nodes were measured later, at a sixth of the full size: three nodes of one core and 610 MiB, each with 5.8 million records in 16 full shards and 2.1 GB of disk. They shared four cores of a busy host with three sealers.
+Each stop followed 12 s of 5,000 writes a second, and took 0.2 s. These are the seconds from the start until 3a833e14's client had been served at 32 keys that cover all shards.
+
+| Start | Writes sealed | Keys proved | `ready` |
+|---|--:|--:|--:|
+| 3a833e14, three runs | 5.7, 5.3, 5.2 | 5.2, 4.7, 4.8 | 13.2, 12.8, 13.0 |
+| **The upgrade, one run** | **7.9** | **8.0** | **17.6** |
+| Format 6 again, two runs | 3.6, 3.4 | 4.0, 3.9 | 12.3, 11.9 |
+
+So the conversion costs about four seconds there too. It rewrites no data, so that should not grow with the records. The check of the data does, as at any restart.
 
 ## What stays
 
@@ -59,7 +70,9 @@ The greetings, `upgrade status`, `upgrade finalize` and `release.InUse` stay, si
 |---|---|
 | `TestTheClusterGoesOn` | Stored folders of all five formats, with splits, merges, pins and a history. Those of format 5 end in writes and a transaction that no root has |
 | `TestAPowerCutAndKillsInTheUpgradeLoseNothing` | The real bcc03b26 and 3a833e14, with an archive and a replaced sealer. Every process is killed under load, and again at four points of the upgrade. The earlier release's `record` runs throughout, and its history is checked |
+| `TestTheLastReleaseConvertsThroughAPowerCutAtEveryStep` | The stored folders of 3a833e14, in the simulation. All lose power, and what they had not synced, before each change to a disk in turn |
+| `TestExportRestores` | The exports of all five formats are restored into a new registry, histories included |
 | `TestAMachineThatIsUpgradedAloneCanGoBack` | One machine's folder is compared byte for byte, and the earlier release then runs it |
 | `TestReleasedClientsWorkWithTodaysRegistry` | The command line of each of the five releases |
 
-The kills are `kill -9`, which loses nothing that was written and not synced.
+The kills of real processes are `kill -9`, which loses nothing that was written and not synced. The simulated power cuts have no archive. `TestVolumesOfAnEarlierReleaseGetTheirObjectsHoweverOftenThatIsInterrupted` has that conversion.

@@ -1,5 +1,5 @@
 # When pages grow for want of shard numbers, nodes pass their memory budget by more and more
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the store (a model)
 
@@ -31,19 +31,39 @@ On bcc03b26 the script [reached 143 MiB](three-old-scripts-fail-at-times.md), an
 **Was it a regression?** We did not bisect it. The program has grown from 29 to 33 MB since b9282241, and all of it was resident, which takes 4 MiB of the margin.
 We left the 28 MiB that are set aside for it: a node at the collector's limit has 119 MiB resident, and a lower limit would make the smallest nodes short sooner.
 
-**Tests.** `TestABatchTakesThreeCopiesOfALargePage`, and with `-known` `TestKnownGrownPagesKeepToTheBudget`. **Cost.** Speed is not measured.
+**Tests.** `TestABatchTakesThreeCopiesOfALargePage`. **Cost.** Speed is not measured.
 
-## What is left
+## It came back again
 
-A node still passes its budget at times, also on an idle machine. In 13 runs of the script on four commits up to 70bfc57c, the fullest node had 121 to 127 MiB in ten, and 132, 139 and 145 in the others.
+A node still passed its budget at times, also on an idle machine. In 13 runs of the script on four commits up to 70bfc57c, the fullest node had 121 to 127 MiB in ten, and 132, 139 and 145 in the others.
 The script allows a tenth more, so it failed once. That run and the one with 132 MiB had eight cores of an idle machine. Each time it was one node of the three, with 32,000 to 33,300 records.
 
 No profile of such a peak was taken, and no fix has been tried. One guess is that the copies of one page, each of about 8 MiB, are made between two collections, while the margin for that is 8 MiB in all.
 Counting more copies would refuse puts that are taken today, so a profile should come first.
 
-[Overload can still pass a tight budget](overload-passes-the-least-budget.md), whatever the pages.
-
 ## A profile
 
 The room for the program is now [measured](../memory.md#the-least-budgets-margin), which leaves 8 MiB more. One peak of 124 MiB had a page of about 9 MB, which had passed its limit within one batch: 13 MB of read buffers, two gathered copies,
-and an edited one that had outgrown its room and been made again. That last now gets its size at once. The other three are more than the three copies that are counted, so this stays open.
+and an edited one that had outgrown its room and been made again. That last now gets its size at once. The other three are more than the three copies that are counted.
+
+## The fix
+
+Profiles at each new peak of the live heap, with a reader on each node, showed five causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A batch held four copies: as read, put together, with the batches that were not stored yet, and edited | The last two change the page in its own memory, so there are two | `TestABatchTakesThreeCopiesOfALargePage` |
+| Each hasher that had ever had a large page kept a buffer for it. Reads that ran one at a time held 26 MB so | Only the last such buffer is kept, and only until the next collection | `TestNoCopyOfALargePageOutlastsItsUse` |
+| The window counted only new pages, so writes under way took a page of 8.5 MiB to 12 | It also counts what they add to the largest page, which now ends at 9 MiB | `TestWritesUnderWayTakeALargePageLittlePastItsLimit` |
+| The collector sees a buffer only once it is made, and one of 12 MiB is more than the margin of 8 | Its limit leaves room for the largest page | `TestGrownPagesKeepToTheBudget` |
+| The scrub took its copies beside those of a read | Both wait for one claim on [the account](../one-account.md) | The same |
+
+| Program | The fullest node of each run, MiB of 128 |
+|---|---|
+| Before | **130**, 117, 116 |
+| With the first and the last two fixes | 120, 122, 124, and with profiles being taken 127, 121, 127, 124 |
+| With all five | 107, 106, 108, 108, 108, 112 |
+
+We had expected the first fix to be enough. It halved a batch's copies and left the peak where it was.
+
+**Cost.** The limit for puts is the same, but fewer of them get in past it: about 14,000 records in place of 16,000 here. Near that limit a node takes fewer writes at once, deletes included.

@@ -1,5 +1,5 @@
 # Starved of CPU, nodes and sealers with thousands of shards pass their least budget
-State: open
+State: fixed
 Kind: broken promise
 Found by: a developer (a model), in [a long run at the least budgets](../least-budgets.md)
 
@@ -16,17 +16,12 @@ Found by: a developer (a model), in [a long run at the least budgets](../least-b
 | A sealer kept the epoch that it had last loaded beside its cache, to derive the next from | It starts from the nearest epoch in the cache | `TestAnEpochThatLeavesTheCacheLeavesMemory` |
 | A cached epoch counted 1 KiB for each shard. It took 1,160 bytes with keys of five bytes, and about 1.5 KB in the long run | A shard in use counts 1.5 KiB | `TestPastEpochsKeepToTheBudget` |
 
-**What is left.** With the first three fixes, 14 minutes took nodes to 252 MiB of 224, and sealers to 281 of 256. Both kept their budgets through a flood of reads, and passed them only after a repair had stalled the roots.
+**What was left then.** With the first three fixes, 14 minutes took nodes to 252 MiB of 224, and sealers to 281 of 256. Both kept their budgets through a flood of reads, and passed them only after a repair had stalled the roots.
 No one holder is large any more:
 
 - A node's live heap is about 120 MB at rest, of which `Node.weigh` counts about 70. The map and the epochs, which grow with the registry, are in no part of the budget.
 - Four readers of stored epochs hold 16 MB of files. Notices wait for the loop at their encoded size, and took 15 MB decoded.
 - A sealer keeps four past epochs whatever its budget, which take about 48 MB. Its log's entries and its notices are not sized by the budget, and its peers' queues have no common limit.
-
-Memory is still measured after each collection, and only copies reserve theirs first. Nothing holds up intake while the collector is behind, so [a starved node](starved-node-passes-its-budget.md) can pass any budget a little.
-That machines [ran out of memory at the full size](../memory.md#what-the-kernel-does-not-count) is neither shown nor ruled out, since that size has not been run again.
-
-The next thing to try is to count the registry's shards in `Node.weigh`. That would make such nodes refuse puts at a budget with which they take them now.
 
 **Changes that were weighed, and not made.** These are from reading the code, and none was run.
 
@@ -37,11 +32,23 @@ The next thing to try is to count the registry's shards in `Node.weigh`. That wo
 | Compacting the sealers' log sooner | Its two stretches take up to eight times the state, so they grow with the shards and not with the load. More snapshots would cost CPU, which is what these sealers lack |
 | One limit for all peers' queues | One node that does not read could fill it, and the others would lose their notices |
 
-**Test.** `TestKnownThousandsOfReplicasKeepToTheBudget` has the load, without the floods and repairs. In its one run so far, the bug did not show.
-
 **Cost.** A node with little memory and many shards takes fewer lone writes at once. A sealer with little memory caches up to a third fewer past epochs. Speed is not measured.
 
 On six idle cores, with 7,000 writes a second and no reads of old epochs, sealers of 256 MiB peaked at 241 to 242 in three runs each before and after the last two fixes. So that load shows no gain from them, and no cost in CPU.
 
 In one later run at 8,192 shards, on six cores of a busy machine, sealers of 256 MiB stayed under 240 MiB for two minutes. Then 83% of the writes were late or failed, and one reached 282 MiB.
 In another, on four shared cores, one reached 270 MiB, and 97% of the last writes were late or failed.
+
+## The fix
+
+It shows every time if all the servers are put on one core, under 3,000 writes a second. Nodes of 256 MiB with 4,915 replicas then reached 271 to 291 MiB.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Notices that waited for the loop took 34 MB, and counted for a quarter of that | They are charged to [the account](../one-account.md) at their decoded size. With memory to spare more may wait than before, and with none only one | `TestNoticesPileUpOnlyInFreeMemory` |
+| Readers of stored epochs took 18 MB, and counted for nothing | They are charged too, and take turns when memory is short | `TestTakersWaitInOrderAndNoneIsTooLarge` has the turns |
+| A replica counted 15 KiB, and held about 20 at rest. Its part of the newest epochs was in no part of the budget | It counts 20 KiB. So 256 MiB hold about 4,200 replicas, and not 5,600 | None for that figure |
+
+[The journal](../one-account.md#results) has what each gained. Go's limit is still soft, so [a starved process](starved-node-passes-its-budget.md) is held to its budget by a margin, and not by a proof.
+
+**Cost.** A node with between 4,200 and 5,600 replicas for each 256 MiB now refuses puts, and names the budget that it needs. With 4,915 it had refused a sixth of 500 writes a second as overloaded, and passed its budget without being starved.
