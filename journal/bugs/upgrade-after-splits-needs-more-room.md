@@ -42,7 +42,7 @@ That is the heart of it: today's store needs twice the room for a pin from befor
 The figures above bound every order of work. The result must have 2,553 MiB, and the old store with the promised room has 742 + 1,172 = 1,914.
 To keep the old store for the past epochs, and convert only the present ones, would fit this case with 671. But that takes a second copy of any store, so it fails from about 1.3 GiB on, and nodes would have to prove reads from the old format.
 
-**Test.** `TestKnownAnUpgradeAfterSplitsNeedsLittleRoom`, which shows it only at times.
+**Test.** `TestKnownAnUpgradeAfterSplitsNeedsLittleRoom`, which shows it every time. It splits a pinned store of 16 MB into 16 shards with the real v0.1.0, and gives it the promised room at a thousandth of the size.
 
 **In format 6.** The conversion of a store is the same, and so is the bound. A pin from before the splits alone doubles a store, so links to shared tables could not keep the promise above about 1.3 GiB even if no fold parted them.
 The refusal now says that nothing was changed, and names the two ways on.
