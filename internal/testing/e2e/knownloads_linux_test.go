@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/app/devcluster"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
