@@ -24,7 +24,7 @@ With open writes in 8,192 shards the inquiries piled up, and the oldest got an e
 Items now wait by the node that is to be asked, whenever they fell due. A backlog thus makes requests larger and not more. Each node has one request at a time, and 32 nodes are asked at once.
 A case also ends 30 s after its request id has, however the requests fare. In the test, 300 shards took 301 requests, and now take under 60.
 
-The TypeScript client has its own inquirer, which we did not change or time.
+The TypeScript client took 301 requests in the same test, and now has the same rules. It was not timed under load.
 
 ## Streams
 

@@ -17,10 +17,12 @@ import { whenLate } from "./waiting.js";
 const [MIN_LOOK_GAP_MS, MAX_LOOK_GAP_MS] = [10, 250];
 /** A case whose outcome could be proven is asked for in each epoch for this long. */
 const PROVING_MS = 10_000;
+/** None is asked for longer than this after its request id has ended. */
+const LAST_PROVING_MS = 3 * PROVING_MS;
 
-/** So many requests are under way at most, each with so many questions and about so many bytes of keys, and this long for all its nodes. */
-const [MAX_INQUIRIES, MAX_QUESTIONS, MAX_KEY_BYTES, INQUIRY_MS] = [8, 4096, 1 << 20, 4000];
-/** The first pass asks each primary about all its shards. Each later one asks about what is left, shard by shard, starting at the next holder. */
+/** So many requests are under way at most, one for each node, each with so many questions and about so many bytes of keys, and this long for all its nodes. */
+const [MAX_INQUIRIES, MAX_QUESTIONS, MAX_KEY_BYTES, INQUIRY_MS] = [32, 4096, 1 << 20, 4000];
+/** What a request leaves open goes to the next holder. An entry is put off after so many requests that have proven nothing. */
 const MAX_PASSES = 3;
 
 /** A write or a transaction whose outcome is not known. */
@@ -33,26 +35,30 @@ interface Case {
   /** The last beat by which it can be judged. */
   until: number;
   asked?: Moment;
-  busy?: boolean;
+  /** How many of its entries wait for a request, or are in one. */
+  busy: number;
   provableAt?: number;
+  forgottenAt?: number;
   givenUp?: boolean;
   end: (lapsed: boolean) => void;
 }
 
 /** One key of a case. */
 interface Entry {
-  ticket: Ticket;
+  of: Case;
   index: number;
   question: OutcomeQuestion;
-  shard: number | undefined;
+  /** When its case fell due. No older statement will do. */
+  due: Moment;
+  /** It has been in so many requests, and so many of those have proven nothing. */
+  requests: number;
+  passes: number;
 }
 
-/** The entries of one request, and the holders of the first. */
-interface Batch {
-  holders: ReturnType<Routes["holdersOf"]>;
-  entries: Entry[];
-  bytes: number;
-}
+/** A node's address, or behind a front a shard. */
+type Destination = string | number | undefined;
+
+const isOpen = ({ of, index, due }: Entry) => !of.givenUp && of.ticket.isOpen(index, due.epoch);
 
 /** Reports whether an honest node could now end the case. */
 const isProvable = (c: Case, now: Moment) => now.closes(c.until) || c.ticket.proven.outcome === "doomed";
@@ -63,14 +69,15 @@ function isDue(c: Case, now: Moment): boolean {
   return c.likely && (!c.asked || now.beat >= c.asked.beat + now.span / 2);
 }
 
-function encode({ entries }: Batch): Uint8Array {
+function encode(entries: Entry[]): Uint8Array {
   const questions = entries.flatMap(({ question: { key, idEpoch, fingerprint } }) => [withLength(key), varint(idEpoch), fingerprint]);
   return concat([Uint8Array.of(1), varint(entries.length), ...questions]);
 }
 
-/** Asks for the outcomes of many cases in few requests. */
+/** Asks for the outcomes of many cases in few requests. Entries wait by the node that is to be asked, so a backlog makes requests larger and not more. */
 export class Inquirer {
   private readonly cases = new Set<Case>();
+  private readonly waiting = new Map<Destination, Entry[]>();
   private readonly turns = new Line(MAX_INQUIRIES);
   private timer: NodeJS.Timeout | undefined;
   private lookAt = Infinity;
@@ -95,7 +102,7 @@ export class Inquirer {
    */
   settle(ticket: Ticket, likely: boolean): Promise<boolean> {
     return new Promise((end) => {
-      this.cases.add({ ticket, once: ticket.highest === 0, likely, until: ticket.highest, end });
+      this.cases.add({ ticket, once: ticket.highest === 0, likely, until: ticket.highest, busy: 0, end });
       this.wake();
     });
   }
@@ -117,14 +124,16 @@ export class Inquirer {
     let waiting = false;
     for (const c of this.cases) {
       if (now.forgets(c.ticket.idEpoch) || now.isFarBefore(c.ticket.idEpoch)) c.until = Math.min(c.until, now.beat);
-      if (c.givenUp || isFinal(c.ticket.proven) || this.closed.aborted) {
+      // However the requests fare, a case ends.
+      if (now.forgets(c.ticket.idEpoch)) c.forgottenAt ??= began;
+      if (c.givenUp || isFinal(c.ticket.proven) || this.closed.aborted || began - (c.forgottenAt ?? began) > LAST_PROVING_MS) {
         this.cases.delete(c);
+        c.givenUp = true;
         c.end(!c.once && now.closes(c.until));
-      } else if (!c.busy) {
-        c.busy = isDue(c, now);
-        if (c.busy) due.push(c);
-        else waiting = true;
-      }
+      } else if (c.busy === 0 && isDue(c, now)) {
+        c.busy = c.ticket.keyCount;
+        due.push(c);
+      } else waiting ||= c.busy === 0;
     }
     this.leastGapMs = Math.max(MIN_LOOK_GAP_MS, 4 * (performance.now() - began));
     if (due.length > 0) void this.inquire(due, now);
@@ -136,69 +145,102 @@ export class Inquirer {
   private async inquire(cases: Case[], then: Moment): Promise<void> {
     // The statement may have grown old only because this program was busy, and then they need not be due.
     if (!then.fresh && (await this.dates.areComing())) {
-      for (const c of cases) c.busy = false;
+      for (const c of cases) c.busy = 0;
       this.wake();
       return;
     }
-    const routes = this.routes();
-    let entries = cases.flatMap(({ ticket }) => Array.from({ length: ticket.keyCount }, (_, index): Entry => {
-      const question = ticket.question(index);
-      return { ticket, index, question, shard: routes?.shardOf(question.key) };
-    }));
-    for (let pass = 0; pass < MAX_PASSES && entries.length > 0; pass++) {
-      const batches = this.divide(entries.filter(({ ticket, index }) => ticket.isOpen(index, then.epoch)), pass, routes);
-      // If a request fails, every node that might know has been asked, but only about the first entry's shard.
-      const left = batches.map((batch) => this.ask(batch, then.epoch).then(() => batch.entries, () => batch.entries.filter(({ shard }) => shard !== batch.entries[0]?.shard)));
-      entries = (await Promise.all(left)).flat();
+    for (const of of cases) {
+      for (let index = 0; index < of.ticket.keyCount; index++) this.enqueue({ of, index, question: of.ticket.question(index), due: then, requests: 0, passes: 0 });
     }
-    const [stopped, at] = [!then.fresh && !this.dates.now.fresh, performance.now()];
-    for (const c of cases) {
-      [c.asked, c.busy] = [then, false];
-      if (isProvable(c, then)) c.provableAt ??= at;
-      c.givenUp = stopped || c.once || (c.provableAt !== undefined && (at - c.provableAt > PROVING_MS || then.forgets(c.ticket.idEpoch)));
+  }
+
+  private shardOf({ question }: Entry): number | undefined {
+    return this.routes()?.shardOf(question.key);
+  }
+
+  /** Returns the holders of an entry's shard, from the one whose turn it is. */
+  private holdersFor({ question, requests }: Entry): ReturnType<Routes["holdersOf"]> {
+    const holders = (!this.nodes.behindFront && this.routes()?.holdersOf(question.key)) || [];
+    const turn = requests % Math.max(1, holders.length);
+    return [...holders.slice(turn), ...holders.slice(0, turn)];
+  }
+
+  private enqueue(entry: Entry): void {
+    const to = this.holdersFor(entry)[0]?.url ?? this.shardOf(entry);
+    const queue = this.waiting.get(to);
+    if (queue) queue.push(entry);
+    else void this.serve(to, [entry]);
+  }
+
+  /** Asks a destination for as long as entries wait for it. */
+  private async serve(to: Destination, queue: Entry[]): Promise<void> {
+    this.waiting.set(to, queue);
+    while (queue.length > 0) {
+      await this.turns.enter(undefined);
+      const batch = this.take(queue);
+      if (batch.length > 0) this.passOn(batch, await this.ask(batch).then(() => false, () => true));
+      this.turns.leave();
     }
+    this.waiting.delete(to);
+  }
+
+  /** Takes the oldest open entries out of a queue, as many as a request holds. */
+  private take(queue: Entry[]): Entry[] {
+    const batch: Entry[] = [];
+    let [taken, bytes] = [0, 0];
+    for (const entry of queue) {
+      if (batch.length === MAX_QUESTIONS || bytes >= MAX_KEY_BYTES) break;
+      taken++;
+      if (isOpen(entry) && !this.closed.aborted) {
+        batch.push(entry);
+        bytes += entry.question.key.length;
+      } else this.putOff(entry);
+    }
+    queue.splice(0, taken);
+    return batch;
+  }
+
+  /** Gives what a request has left open to the next holders. */
+  private passOn(batch: Entry[], failed: boolean): void {
+    // If it has failed, every node that might know has been asked, but only about the first entry's shard.
+    const [first, inVain] = [this.shardOf(batch[0] as Entry), batch.every(isOpen)];
+    for (const entry of batch) {
+      entry.requests++;
+      if (inVain) entry.passes++;
+      if (isOpen(entry) && entry.passes < MAX_PASSES && !(failed && this.shardOf(entry) === first)) this.enqueue(entry);
+      else this.putOff(entry);
+    }
+  }
+
+  /** Ends the requests for an entry until its case is due again. */
+  private putOff({ of: c, due }: Entry): void {
+    if (--c.busy > 0) return;
+    const [stopped, at] = [!due.fresh && !this.dates.now.fresh, performance.now()];
+    c.asked = due;
+    if (isProvable(c, due)) c.provableAt ??= at;
+    c.givenUp ||= stopped || c.once || (c.provableAt !== undefined && (at - c.provableAt > PROVING_MS || due.forgets(c.ticket.idEpoch)));
     this.wake();
   }
 
-  private divide(entries: Entry[], pass: number, routes: Routes | undefined): Batch[] {
-    const [batches, filling] = [[] as Batch[], new Map<unknown, Batch>()];
-    for (const entry of entries) {
-      const holders = (!this.nodes.behindFront && routes?.holdersOf(entry.question.key)) || [];
-      const destination = (pass === 0 ? holders[0]?.url : undefined) ?? entry.shard;
-      let batch = filling.get(destination);
-      if (!batch || batch.entries.length === MAX_QUESTIONS || batch.bytes >= MAX_KEY_BYTES) {
-        const turn = pass % Math.max(1, holders.length);
-        batch = { holders: [...holders.slice(turn), ...holders.slice(0, turn)], entries: [], bytes: 0 };
-        filling.set(destination, batch);
-        batches.push(batch);
-      }
-      batch.entries.push(entry);
-      batch.bytes += entry.question.key.length;
-    }
-    return batches;
-  }
-
-  /** Resolves once a node has proven something of the batch's first entry, at that epoch or later. */
-  private async ask(batch: Batch, epoch: number): Promise<void> {
-    await this.turns.enter(this.closed);
+  /** Resolves once a node has proven something of the batch's first entry, as of when it fell due or later. */
+  private async ask(batch: Entry[]): Promise<void> {
     const over = new AbortController();
     const end = () => {
       over.abort();
     };
     const [cancel, unwatch] = [whenLate(INQUIRY_MS, end), onAbort(this.closed, end)];
-    const [body, first] = [encode(batch), batch.entries[0] as Entry];
+    const [body, first, epoch] = [encode(batch), batch[0] as Entry, Math.max(...batch.map(({ due }) => due.epoch))];
     const attempt = async (node: Connection) => {
       const shown = this.dates.open(await node.inquire(body, epoch));
-      for (const ticket of new Set(batch.entries.map((entry) => entry.ticket))) ticket.learn(shown);
+      for (const ticket of new Set(batch.map(({ of }) => of.ticket))) ticket.learn(shown);
       this.wake();
-      if (first.ticket.isOpen(first.index, epoch)) throw new Error("its proof does not cover the write");
+      if (isOpen(first)) throw new Error("its proof does not cover the write");
     };
     try {
-      await this.nodes.ask(over.signal, attempt, [], batch.holders);
+      await this.nodes.ask(over.signal, attempt, [], this.holdersFor(first));
     } finally {
       cancel();
       unwatch();
-      this.turns.leave();
     }
   }
 }

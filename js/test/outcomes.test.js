@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { Publisher } from "shardroot/publisher";
 import { TestLog } from "./support/log.js";
 import { configOf, publisherOf, scripted, seal, serveMembers, servePrimary, serveSeed } from "./support/primary.js";
-import { serveWitness } from "./support/server.js";
+import { serve, serveWitness } from "./support/server.js";
 
 const ended = ({ outcome, reason }) => [outcome, reason];
 const once = { patienceMs: 0 };
@@ -59,6 +59,28 @@ test("without a proof, only a write that never left is refused", { concurrency: 
   log.provenShards = [];
   primary.server.close();
   assert.deepEqual(ended(await publisher.put("k", "v")), ["refused", "unreachable"]);
+});
+
+// After a power cut a client has open writes in every shard. Asking shard by shard then takes minutes.
+test("what one node leaves open is asked of the next together", async (t) => {
+  const log = new TestLog().seal(2);
+  const keys = ["a", ...Array.from({ length: 300 }, (_, i) => `n${100 + i}`)];
+  const primary = await servePrimary(t, () => ({ outcome: "refused", reason: "no_quorum" }));
+  let asked = 0;
+  const nodes = await Promise.all([[0], [0, 1]].map((provenShards) => serve((url) => {
+    if (url.pathname === "/v1/map") return { body: map };
+    if (url.pathname === "/v1/outcomes") [asked, log.provenShards] = [asked + 1, provenShards];
+    return log.answer(url);
+  })));
+  for (const node of nodes) t.after(node.close);
+  const map = {
+    version: 1, nodes: nodes.map(({ url }, id) => ({ id, url, write_url: primary.url })),
+    routes: keys.map((key, i) => ({ lo_hex: i === 0 ? "" : Buffer.from(key).toString("hex"), primary: 0, members: [0, 1] })),
+  };
+  const publisher = await publisherOf(t, configOf(log, [nodes[0].url]), once);
+  const results = await publisher.write(keys.map((key) => ({ key, value: "v" })));
+  assert.deepEqual(results.map(ended), keys.map(() => ["refused", "no_quorum"]));
+  assert.ok(asked < keys.length / 5, `${keys.length} shards took ${asked} inquiries`);
 });
 
 test("close ends the writes that are under way", async (t) => {
