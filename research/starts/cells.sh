@@ -5,15 +5,17 @@
 #
 # Keep TMPDIR in memory unless the disk can take all the cells' compactions at once.
 set -euo pipefail
-: "${PROGRAM:?names a built shardroot}" "${WIDTH:=3}" "${REPEATS:=1}" "${MEASURED:=}"
+: "${PROGRAM:?names a built shardroot}" "${WIDTH:=3}" "${REPEATS:=1}" "${MEASURED:=}" "${PORT:=10000}"
 script=$(dirname "$0")/../../scripts/recovery.sh out=$(mktemp -d)
-export PROGRAM WIDTH script out
+first=$(awk '/^Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status)
+export PROGRAM WIDTH PORT script out first
 
 # each runs the lines of its input, which are a name, the triggers and a load, as places become free.
 each() {
 	# shellcheck disable=SC2016 # The inner shell expands them.
 	xargs -L1 -P $(($(nproc) / WIDTH)) --process-slot-var=slot bash -c '
-		TRIGGERS=$1 REPEATS=$3 FROM=${4:-2000} PORT=$((10000 + 100 * slot)) taskset -c $((slot * WIDTH))-$((slot * WIDTH + WIDTH - 1)) "$script" "$2" >>"$out/$0" 2>&1 || true'
+		core=$((first + slot * WIDTH))
+		TRIGGERS=$1 REPEATS=$3 FROM=${4:-2000} PORT=$((PORT + 100 * slot)) taskset -c $core-$((core + WIDTH - 1)) "$script" "$2" >>"$out/$0" 2>&1 || true'
 }
 
 peaks=("$@")
