@@ -102,3 +102,17 @@ The target for both is 1.3. **Small nodes missed it twice.** All cryptography is
 | A second multiple of each tooth | 40 additions for 45 in a single product, for twice the memory |
 | Opening the digits in another order, which the equation allows | No fewer additions, and other proofs |
 | A table for each publisher's key | About 0.3 us a write |
+
+## Even radices
+
+An opening's weights are L/d, where L is the least common multiple of all distances below the largest radix. A top radix of 32 thus made every reader's chain longer, though only the sealers use it.
+A new registry's top radices are now as even as can be. These are the mean steps of a row's chain, with an addition counted as 14 field multiplications and a doubling as 7.
+
+| Top radices | A reader's row of 16: additions, doublings | Multiplications | A sealer's last level |
+|---|---|--:|--:|
+| 32,24,16, or 32,24 for 512 shards | 35.4, 56.5 | 891 | 891 at the full size |
+| 28,28,16, or **28,28** | 34.1, 46.9 | 806 | 806 |
+| **24,23,23** | 30.9, 42.8 | 732 | 1,019 |
+| None over 16, with one more level and 32 more bytes in a proof | 27.0, 28.6 | 578 | 578 |
+
+At the full size readers have fifteen times the sealers' rows. `BenchmarkSealer` opened all shards in 49 and 45 ms before, and in 45 and 52 after. The readers' gain was within the noise of `BenchmarkOpen`, whose time is mostly in making leaves.

@@ -45,3 +45,29 @@ Those hashes are whole: a publisher chooses its own key and voucher, and could f
 
 With 3 GiB, three checks of 7.0 us add 3% to a write. **That is the check alone.** We did not run 100,000 publishers against a cluster. Each needs its own connections, and a process here may have only 20,000.
 One that has lost its place in the write port pays for a TLS handshake, which costs more than its write.
+
+## One message in a round
+
+A publisher of 20 writes a second sent each at once, with a signature of its own, though the node would not look at it before its round. A lane with two writes or more in a round now holds them, as a steady one does.
+
+| When such a lane sends | Writes in a message, of 6.7 in a round |
+|---|---|
+| At once | 1 |
+| At three quarters of the time that is left, again and again | 3.0 |
+| **Once, at a time of its own 30 to 180 ms before the round** | 6.7, by its rule |
+
+A write that comes later still tries for the round, unless its lane has had its message. So a publisher that waits for each answer loses nothing, and others' slowest answers take about 0.1 s longer.
+
+Two things on the node had relied on a steady stream. It noticed a crowd only at a tick, and has none while it rests, so it checked most of these signatures alone. It now counts how often the signer changes.
+Its sweeps also ended in each lull, and moved every socket to another poller and back. At first we counted any six requests as a crowd, which made one publisher's bursts wait for a tick.
+
+200 publishers sent 4,000 writes a second to both programs at once, on two busy cores. This is one profile, in us for a write.
+
+| | `3a833e14` | Now |
+|---|--:|--:|
+| Signatures, hashing and decoding | 30.2 | 10.4 |
+| Streams and answers | 16.1 | 10.9 |
+| All of the servers' work | 189 | 162 |
+
+**That is 1.17 times less, where 2 was wanted,** and the crowd's own rows are now an eighth of its cost. It is also the client's gain and not the node's: a message no longer has one write.
+Publishers with under two writes a second for a node, and released clients, cost what they did.

@@ -66,6 +66,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	}
 	n.intake.NewEpoch()
 	n.advanceTouched()
+	n.intake.CountHeld() // What has just been sealed would otherwise count as unfinished until the next review.
 	n.ids.Sealed(m)
 	if changed {
 		n.links.Welcome(newcomers)

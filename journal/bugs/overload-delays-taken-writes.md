@@ -30,9 +30,18 @@ to the heavy ones, since a light one is always within its share. A publisher who
 
 The wait only moves to the publisher, who then waits longer in all. So that was not kept.
 
-**Test.** That test, unchanged. `scripts/bench.sh backfill` times a light publisher on real processes.
-
-**What is left.** The wait of a lone publisher, and that of writes under kept history, which took up to 8.3 s. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
-
 **With [a seal each second](../seal-schedule.md),** the narrowing is gone, and every publisher has the wide window. In the model, that test passes within 3 s with it, where it took 3.66.
-Kept history at 20,000 a second had a p99 of 1.9 s, from 3.4. Neither a lone publisher past the peak nor a light one beside a backfill has been timed on real processes since, so this stays open.
+Kept history at 20,000 a second had a p99 of 1.9 s, from 3.4.
+
+**What is left.** At a steady speed the model answers every taken write within 3 s. A real node's speed is not steady, and its window is always full, so any slow half second makes some writes miss one more seal.
+Three nodes on one core were offered 45,000 writes a second for 12 s, three times, and timed each write from its message to its answer. They sealed 18,000 to 32,000.
+
+| | Over 3 s, % | The slowest, s |
+|---|---|---|
+| A batch for each shard in every round | 2.6, 0.8, 4.5 | 3.8, 3.7, 5.7 |
+| With [fewer batches](../fewer-batches.md), at the same time on the next core | 1.2, 1.2, 4.8 | 3.7, 3.5, 5.4 |
+
+An earlier pair, in turns on two cores, had 0.2% and 2.7%. Only a window that leaves the cores idle would end it, and the tables above show that publishers then wait longer in all.
+A light publisher beside a backfill was not timed again.
+
+Test: `TestKnownAnOverloadedNodeThatSlowsDownAnswersInTime` shows it in the model, every time.

@@ -1,11 +1,13 @@
 package pace
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const (
@@ -117,12 +119,57 @@ func (m *model) compute() {
 func TestEachShardClosesOneBatchForEachSeal(t *testing.T) {
 	for _, delay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 320 * time.Millisecond} {
 		m := newModel(delay)
-		for _, perSecond := range []float64{100, 500, 1800, 2800, 5500, 7000, 8500, 500} {
+		for _, perSecond := range []float64{100, 500, 1800, 2800, 5500, 6400, 500} {
 			m.run(16, perSecond)
 			got := m.run(4, perSecond)
-			if perSecond <= 7000 && got.batches > 2.01 || got.longest > interval+2*delay+100*time.Millisecond || m.owed >= 1 {
+			if got.batches < 1.99 && perSecond > shards*2 || got.batches > 2.01 || got.longest > interval+2*delay+100*time.Millisecond || m.owed >= 1 {
 				t.Errorf("notices after %v, %v writes a second: got %+v, want two batches a beat, in time", delay, perSecond, got)
 			}
+		}
+	}
+}
+
+func TestANearlyFullNodeClosesFewerBatchesAndStillAnswersInTime(t *testing.T) {
+	for _, delay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 320 * time.Millisecond} {
+		m := newModel(delay)
+		m.run(10, 3000)
+		for _, c := range []struct {
+			perSecond, mostBatches float64
+			longest                time.Duration
+		}{{7000, 1.95, 2300*time.Millisecond + delay}, {8500, 1.45, 3 * time.Second}, {9000, 1.45, 3 * time.Second}} {
+			rising, got := m.run(8, c.perSecond), m.run(4, c.perSecond)
+			if rising.longest > 3*time.Second || got.longest > c.longest || got.batches > c.mostBatches || got.heldBack {
+				t.Errorf("notices after %v: got %+v and then %+v, want %+v", delay, rising, got, c)
+			}
+		}
+	}
+}
+
+func TestARoundLeavesNoOldWriteAndNoPartsToTheNext(t *testing.T) {
+	const shards, writes = 100, 4000 // for 80% of the gap
+	for name, c := range map[string]struct {
+		tookAt time.Duration
+		parts  bool
+		want   int
+	}{
+		"new writes": {gap * 3 / 10, false, shards - mostLeftPercent*3/4},
+		"old ones":   {gap * 2 / 10, false, shards},
+		"with parts": {gap * 3 / 10, true, shards},
+	} {
+		r, closed := NewRounds[int](NewSpeed(interval, 1), gap, 0), 0
+		r.speed.finishedBytes = 1 << 30
+		r.Sealed(0, 0)
+		r.Take(c.tookAt, nil)
+		for s := range shards {
+			r.Took(s, new(Intake), writes*assumedWriteBytes/shards)
+		}
+		r.HasParts(c.parts, 0)
+		r.Sealed(gap, gap)
+		for now := gap; now < 2*gap; now += machine.TickInterval {
+			r.Take(now, func(int, bool) { closed++ })
+		}
+		if closed != c.want {
+			t.Errorf("%s: the round closed %d shards, want %d", name, closed, c.want)
 		}
 	}
 }
@@ -252,6 +299,18 @@ func TestAnOverloadedNodeTakesWhatItCanSealInTime(t *testing.T) {
 	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 9500 || got.batches > 3 || got.longest > 3*time.Second {
 		t.Errorf("got %+v, want at least 9,500 writes a second in few batches, each in 3 s", got)
 	}
+}
+
+// A compaction or a collection takes the cores for half a second.
+func TestKnownAnOverloadedNodeThatSlowsDownAnswersInTime(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(15, 15000)
+	m.pausedFrom, m.pausedUntil = m.now, m.now+gap/2
+	var late error
+	if got := m.run(4, 15000); got.longest > 3*time.Second {
+		late = fmt.Errorf("a write that it had taken waited %v", got.longest)
+	}
+	known.Bug(t, "overload-delays-taken-writes", late)
 }
 
 func TestAFloodBuildsLittleBacklog(t *testing.T) {
@@ -392,7 +451,7 @@ func TestAShortRoundTakesARouteInOneStepUnlessThatIsLong(t *testing.T) {
 }
 
 func TestALongRoundAndAFullWindowCloseSeveralTicksOfWorkAtATime(t *testing.T) {
-	const shards, writes = 200, 4000 // for forty ticks
+	const shards, writes = 150, 3000 // for thirty ticks
 	for name, finishedBytes := range map[string]float64{"a long round": 1 << 30, "a full window": 0} {
 		r := NewRounds[int](NewSpeed(interval, 1), gap, 0)
 		r.speed.finishedBytes = finishedBytes
@@ -404,7 +463,7 @@ func TestALongRoundAndAFullWindowCloseSeveralTicksOfWorkAtATime(t *testing.T) {
 		for now := time.Duration(0); closed == 0; now += machine.TickInterval {
 			r.Take(now, func(int, bool) { closed++ })
 		}
-		if want := 3 * shards / 40; closed != want {
+		if want := 3 * shards / 30; closed != want {
 			t.Errorf("%s closed %d shards in its first step, want %d", name, closed, want)
 		}
 	}

@@ -20,6 +20,9 @@ const (
 	lightPercent, longestPercent = 5, 90
 	// Up to roomyPercent, it leaves its batches the time to wait for each other on their way.
 	roomyPercent = 45
+	// From fullPercent on it leaves some shards to the next round, and mostLeftPercent of them from fullestPercent on. The
+	// work that is still under way counts too, up to their difference. A write that it leaves is to be answered within slowestPercent.
+	fullPercent, fullestPercent, mostLeftPercent, slowestPercent = 65, 85, 42, 275
 	// An attestation needs transitPercent to reach a seal.
 	transitPercent = 8
 	// Answers may wait for company until answerPercent.
@@ -58,12 +61,14 @@ type Intake struct {
 
 type waiting[S any] struct {
 	shard S
+	since time.Duration // its oldest write came no sooner
 	*Intake
 }
 
 // Rounds says when each shard, an S, closes its waiting writes into a batch: once in each gap between two beats or
 // offbeats, in the node's round. It forecasts nothing, since a batch that misses its seal has the next soon enough.
-// A shard closes sooner only if senders would otherwise wait for room. See journal/seal-schedule.md.
+// A shard closes sooner only if senders would otherwise wait for room, and a gap later only if the cores are nearly full.
+// See journal/seal-schedule.md and journal/fewer-batches.md.
 type Rounds[S any] struct {
 	speed *Speed
 	gap   time.Duration
@@ -71,6 +76,8 @@ type Rounds[S any] struct {
 
 	pointAt time.Duration // the beat or offbeat that began this gap
 	phase   Phase
+	askedAt time.Duration // by the last call of Take
+	notice  time.Duration // how long the last took to come
 	// awaited says that no notice of that seal has come, and again that it came only after the round.
 	awaited, again bool
 
@@ -86,6 +93,7 @@ type Rounds[S any] struct {
 	startAt, spread time.Duration
 	step, stepAt    time.Duration // how much work it takes at a time, and when it does so next
 	early, ended    bool
+	leaves          bool // some shards to the next
 	rests           bool // the last round took all that came in its gap, and soon
 }
 
@@ -137,7 +145,7 @@ func (r *Rounds[S]) SpreadsOut() bool { return r.crowded && r.Plain() }
 func (r *Rounds[S]) Took(shard S, in *Intake, bytes int) {
 	r.tookBytes += int64(bytes)
 	if in.bytes, r.openBytes = in.bytes+int64(bytes), r.openBytes+int64(bytes); !in.queued {
-		in.queued, r.queue = true, append(r.queue, waiting[S]{shard, in})
+		in.queued, r.queue = true, append(r.queue, waiting[S]{shard, r.askedAt, in})
 	}
 }
 
@@ -148,7 +156,7 @@ func (r *Rounds[S]) Emptied(in *Intake) { r.openBytes, in.bytes = r.openBytes-in
 func (r *Rounds[S]) Sealed(sealedAt, now time.Duration) {
 	pointAt := sealedAt + max(0, now-sealedAt).Truncate(r.gap)
 	r.again = (r.again || r.phase != Opening) && (pointAt-r.pointAt).Abs() < r.gap/2
-	r.pointAt, r.phase, r.awaited = pointAt, Opening, false
+	r.pointAt, r.phase, r.awaited, r.notice = pointAt, Opening, false, max(0, now-sealedAt)
 }
 
 // Noticed reports whether a notice has come in this gap.
@@ -251,12 +259,15 @@ func (r *Rounds[S]) Due() time.Duration {
 // Large writes get that far with little work.
 func (r *Rounds[S]) fillsWindow() bool {
 	window := max(0, r.speed.Window())
+	if r.leaves {
+		return 4*r.openBytes > 3*window
+	}
 	return 2*r.openBytes > window && 4*max(r.openBytes, r.speed.unfinishedBytes) > 3*window
 }
 
 // Take calls turn for each shard that is to close now, and says whether that is in the round.
 func (r *Rounds[S]) Take(now time.Duration, turn func(shard S, inRound bool)) {
-	if now >= r.phaseEnd() {
+	if r.askedAt = now; now >= r.phaseEnd() {
 		r.nextPhase(now)
 	}
 	if now >= r.stepAt && r.Taking() {
@@ -274,6 +285,22 @@ func (r *Rounds[S]) Take(now time.Duration, turn func(shard S, inRound bool)) {
 			turn(r.pop(), false)
 		}
 	}
+}
+
+// leftFor returns how many shards a round of so much work leaves to the next. They are the last of the queue, and then go
+// first, so they have more slack than before. A batch of twice the writes changes fewer pages and slots than two do, and has
+// half their fixed costs. So a node whose cores are nearly full turns the time that its answers can spare into more writes.
+func (r *Rounds[S]) leftFor(work time.Duration) (left int) {
+	span := r.percent(fullestPercent - fullPercent)
+	over := min(work+min(r.Backlog(), span)-r.percent(fullPercent), span)
+	if r.parts || over <= 0 {
+		return 0
+	}
+	most := int(time.Duration(len(r.queue)) * mostLeftPercent * over / span / 100)
+	for answerAt := r.pointAt + 2*r.gap + r.notice; left < most && answerAt-r.queue[len(r.queue)-1-left].since <= r.percent(slowestPercent); {
+		left++
+	}
+	return left
 }
 
 // sortByRoute returns how many routes there are, or one if there is none.
@@ -312,7 +339,9 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 			return // Only the parts have waited for the notice.
 		}
 		work := r.speed.timeFor(r.tookBytes)
-		r.shards, r.taken, r.tookBytes, r.startAt, r.spread = len(r.queue), 0, 0, now, 0
+		left := r.leftFor(work)
+		r.shards, r.taken, r.tookBytes, r.startAt, r.spread = len(r.queue)-left, 0, 0, now, 0
+		r.leaves = left > 0
 		if work > r.percent(lightPercent) {
 			r.spread = min(work, r.percent(longestPercent))
 		}

@@ -45,8 +45,4 @@ func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)
 		known.BugAtTimes(t, "hot-shard-starts-cold", missedLimit(t, c, "refused_reads", 0, "--load=hot-shard", "--records=15000", "--rate=150000"))
 	})
-	t.Run("a lone heavy publisher", func(t *testing.T) {
-		c := Start(t, usualEpochs, smallMachines)
-		known.BugAtTimes(t, "overload-delays-taken-writes", lateWrites(t, c, "--rate=60000", "--reads-per-write=0"))
-	})
 }
