@@ -10,7 +10,7 @@ import { ABSENCE, MAX_PROOF_BYTES, readCell, RECORD } from "./proof.js";
 import type { Claim, Scheme } from "./scheme.js";
 import { mapInSteps, type Steps } from "./steps.js";
 
-const MANY = 0x16;
+export const MANY = 0x16;
 const MAX_KEYS = 1024;
 
 /** A key's answer. `alone` returns the proof about that key alone, which is all within the proof about many. */
@@ -20,7 +20,7 @@ export interface ShownKey {
 }
 
 /** Returns what map has for name, after reading it if this is the first time. */
-function once<T>(map: Map<string, T>, name: string, read: () => T): T {
+export function once<T>(map: Map<string, T>, name: string, read: () => T): T {
   const value = map.get(name) ?? read();
   map.set(name, value);
   return value;
@@ -61,17 +61,22 @@ function* readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Arra
   return shown;
 }
 
+/** Returns those of keys that a part is about. */
+export function keysOf({ indexes }: Pick<Part, "indexes">, keys: readonly Uint8Array[]): Uint8Array[] {
+  return indexes.map((i) => {
+    const key = Number.isInteger(i) ? keys[i] : undefined;
+    must(key !== undefined, "a proof is about a key that was not asked for");
+    return key;
+  });
+}
+
 /** Checks parts, each about some of keys, with one pairing check. It returns their answers by index. */
 export function* checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[], parts: readonly Part[]): Steps<Map<number, ShownKey>> {
   const answers = new Map<number, ShownKey>();
   const claims: Claim[] = [];
   for (const part of parseList("the parts", parts)) {
     const indexes = parseList("a part's indexes", part.indexes);
-    const asked = indexes.map((i) => {
-      const key = Number.isInteger(i) ? keys[i] : undefined;
-      must(key !== undefined, "a proof is about a key that was not asked for");
-      return key;
-    });
+    const asked = keysOf({ indexes }, keys);
     for (const [j, { claim, ...shown }] of (yield* readMany(scheme, asked, part.proof)).entries()) {
       answers.set(indexes[j] as number, shown);
       must(claims.push(claim) === answers.size, "a key has two proofs");

@@ -6,9 +6,10 @@ import { decodeG1 } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { NoAnswerError } from "./errors.js";
 import { afterHead, type Connection } from "./http.js";
-import { checkParts, readParts, type ShownKey } from "./many.js";
+import { checkParts, keysOf, readParts, type ShownKey } from "./many.js";
 import type { Nodes } from "./nodes.js";
-import { choked, inPieces } from "./parallel.js";
+import { unpack } from "./packed.js";
+import { choked, inPieces, staggered } from "./parallel.js";
 import type { Scheme } from "./scheme.js";
 import { inSlices } from "./steps.js";
 
@@ -33,7 +34,7 @@ export class ManyRead {
   async run(): Promise<{ answers: KeyAnswer[]; parts: Part[] }> {
     // Neighbours share a shard, and so most of their openings.
     const order = [...this.keys.keys()].sort((i, j) => compare(this.keyAt(i), this.keyAt(j)));
-    await inPieces([order], REQUEST_KEYS, (indexes) => this.prove(indexes));
+    await inPieces(staggered(order, REQUEST_KEYS), REQUEST_KEYS, (indexes) => this.prove(indexes));
     return { answers: this.answers, parts: this.parts };
   }
 
@@ -61,10 +62,11 @@ export class ManyRead {
   /** Keeps what node proves of the keys at indexes, which is at least one, and returns the other indexes. */
   private async fetch(node: Connection, indexes: readonly number[], local: boolean): Promise<number[]> {
     const keys = indexes.map((i) => this.keyAt(i));
-    const query = { epoch: this.header.epoch, shared: 1, local: local ? 1 : undefined };
+    const query = { epoch: this.header.epoch, shared: 1, packed: 1, local: local ? 1 : undefined };
     const r = afterHead(await node.post("keys", concat([Uint8Array.of(1), list(keys.map(withLength))]), query));
     const parts = readParts(r, keys.length);
     r.end();
+    for (const part of parts) part.proof = await inSlices(unpack(this.scheme, keysOf(part, keys), part.proof), node.signal);
     const answers = await inSlices(checkParts(this.scheme, decodeG1(this.header.root), keys, parts), node.signal);
     const original = (i: number) => indexes[i] as number;
     for (const [i, shown] of answers) {

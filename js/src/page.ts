@@ -6,8 +6,8 @@ import type { Reader } from "./encoding.js";
 import { must } from "./errors.js";
 import type { Position } from "./scheme.js";
 
-const NODE_BYTES = 26;
-const MAX_CELLS = 2 ** 30;
+export const NODE_BYTES = 26;
+export const MAX_CELLS = 2 ** 30;
 const LEAF = 0;
 const INNER = 1;
 
@@ -55,7 +55,7 @@ export function readPath(r: Reader, count: number): Path {
 const leafInput = new Uint8Array(1 + HASH_BYTES + 5 * 2 + 3 * MAX_KEY_BYTES).fill(LEAF, 0, 1);
 const innerInput = new Uint8Array(1 + 2 * NODE_BYTES).fill(INNER, 0, 1);
 
-function leafHash({ key, valueHash, lo, hi }: Cell): Uint8Array {
+export function leafHash({ key, valueHash, lo, hi }: Cell): Uint8Array {
   let end = 1;
   const put = (bytes: Uint8Array) => {
     leafInput.set(bytes, end);
@@ -77,7 +77,7 @@ function leafHash({ key, valueHash, lo, hi }: Cell): Uint8Array {
   return shortHash(NODE_BYTES, [leafInput.subarray(0, end)]);
 }
 
-function innerHash(left: Uint8Array, right: Uint8Array): Uint8Array {
+export function innerHash(left: Uint8Array, right: Uint8Array): Uint8Array {
   innerInput.set(left, 1);
   innerInput.set(right, 1 + NODE_BYTES);
   return shortHash(NODE_BYTES, [innerInput]);

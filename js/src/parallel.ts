@@ -12,6 +12,16 @@ export function pieces<T>(items: readonly T[], size: number): T[][] {
   return Array.from({ length: Math.ceil(items.length / size) }, (_, i) => items.slice(i * size, (i + 1) * size));
 }
 
+/**
+ * Cuts items into lists for `inPieces`, of which the first few are short and unequal. Equal replies that share a link
+ * would all end together, and it would then be idle while they are checked and the next requests are on their way.
+ */
+export function staggered<T>(items: readonly T[], size: number): T[][] {
+  const rest = [...items];
+  const first = rest.length > AT_ONCE * size ? Array.from({ length: AT_ONCE - 1 }, (_, i) => rest.splice(0, Math.ceil(((i + 1) * size) / AT_ONCE))) : [];
+  return [...first, rest];
+}
+
 /** Reports whether a call failed while some node's reply was arriving, so that a smaller one may not. */
 export function choked(error: unknown): boolean {
   return error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof SlowReplyError);

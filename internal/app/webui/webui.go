@@ -12,10 +12,11 @@ import (
 	_ "embed"
 	"fmt"
 	"net/http"
-	"regexp"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
 var (
@@ -78,8 +79,6 @@ func (f *file) prepare() {
 	f.tag = fmt.Sprintf(`W/"%.12x"`, sha256.Sum256([]byte(f.content)))
 }
 
-var refusesGzip = regexp.MustCompile(`gzip\s*;\s*[qQ]=0(\.0*)?\s*(,|$)`)
-
 func (f *file) serve(w http.ResponseWriter, r *http.Request) {
 	f.once.Do(f.prepare)
 	h := w.Header()
@@ -90,7 +89,7 @@ func (f *file) serve(w http.ResponseWriter, r *http.Request) {
 	h.Set("ETag", f.tag)
 	h.Set("Vary", "Accept-Encoding")
 	body := f.content
-	if accepted := r.Header.Get("Accept-Encoding"); strings.Contains(accepted, "gzip") && !refusesGzip.MatchString(accepted) {
+	if httpwire.AcceptsGzip(r.Header) {
 		h.Set("Content-Encoding", "gzip")
 		body = f.gzipped
 	}

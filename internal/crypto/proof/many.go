@@ -40,7 +40,7 @@ func walkMany(shape scheme.Shape, keys [][]byte, runs []Run) codec.Func {
 			if r.walkPosition(c, shape); c.Decoding() {
 				r.Cells, r.Opening.A = make([]Cell, 1), make([]Point, shape.Levels())
 			}
-			r.walkUnseen(c, shape, seen, key)
+			r.walkUnseen(c, c, shape, seen, key)
 			c.Bool(&r.Cells[0].HasValue)
 			r.walkCell(c, key)
 		}
@@ -56,8 +56,8 @@ type digitPrefix struct {
 // firstRuns holds, for each prefix met so far in a proof, the run that sent its part.
 type firstRuns map[digitPrefix]*Run
 
-// walkUnseen walks the parts of r's opening and deed that no earlier run has sent.
-func (r *Run) walkUnseen(c *codec.C, shape scheme.Shape, seen firstRuns, key []byte) {
+// walkUnseen walks the parts of r's deed with c, and of its opening with points, that no earlier run has sent.
+func (r *Run) walkUnseen(c, points *codec.C, shape scheme.Shape, seen firstRuns, key []byte) {
 	radices := shape.Radices()
 	position, below := uint64(r.Shard)*uint64(shape.Slots())+uint64(r.Slot), uint64(shape.Shards())*uint64(shape.Slots())
 	for i, radix := range radices {
@@ -67,11 +67,11 @@ func (r *Run) walkUnseen(c *codec.C, shape scheme.Shape, seen firstRuns, key []b
 		switch {
 		case first == nil:
 			seen[prefix] = r
-			if c.Fixed(r.Opening.A[i][:]); lastTop {
+			if points.Fixed(r.Opening.A[i][:]); lastTop {
 				walkNear(c, &r.DeedLo, key)
 				walkNear(c, &r.DeedHi, key)
 			} else if last {
-				c.Fixed(r.Opening.B[:])
+				points.Fixed(r.Opening.B[:])
 			}
 		case c.Decoding():
 			if r.Opening.A[i] = first.Opening.A[i]; lastTop {

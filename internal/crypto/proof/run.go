@@ -21,6 +21,7 @@ const (
 	formatChanges = 0x15
 	formatMany    = 0x16
 	formatDiff    = 0x17
+	formatPacked  = 0x19
 )
 
 // Limits that bound the time and memory that any input can cost.

@@ -24,7 +24,7 @@ var (
 	// pathParameters lists what each path takes. A name also stands for its _hex form.
 	pathParameters = map[string][]string{
 		PathKey:         withHead("key"),
-		PathKeys:        withHead("shared", "at_hand"),
+		PathKeys:        withHead("shared", "packed", "at_hand"),
 		PathRange:       withHead("start", "end", "prefix", "limit", "keys_only", "descending"),
 		PathRoot:        withHead(),
 		PathStatement:   reading("min_epoch"),

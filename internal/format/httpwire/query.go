@@ -35,6 +35,7 @@ type Query struct {
 	// KeyRoom is no parameter. Parse puts Key there if it fits.
 	KeyRoom []byte
 	Shared  bool // shared: answer a binary batch of keys with Parts
+	Packed  bool // packed: make those one part, whose proof is packed for a slow link
 	AtHand  bool // at_hand: in a batch of Questions, refuse those of named epochs that would be slow
 	Proof   bool // proof: prove the results of writes
 
@@ -101,6 +102,7 @@ func (q *Query) Append(dst []byte) []byte {
 	e.flag("keys_only", q.KeysOnly)
 	e.flag("descending", q.Descending)
 	e.flag("shared", q.Shared)
+	e.flag("packed", q.Packed)
 	e.flag("at_hand", q.AtHand)
 	e.flag("proof", q.Proof)
 	e.optional("shard", q.Shard)
@@ -213,6 +215,8 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 		q.Descending, err = parseFlag(value)
 	case "shared":
 		q.Shared, err = parseFlag(value)
+	case "packed":
+		q.Packed, err = parseFlag(value)
 	case "proof":
 		q.Proof, err = parseFlag(value)
 	case "at_hand":

@@ -29,6 +29,7 @@ func FuzzRead(f *testing.F) {
 	for _, query := range []string{"key=a&epoch=1&signed=1", "start=a&end=h&limit=2&have=0", "shard=0&since=2&format=bin", "old_size=1&new_size=3"} {
 		f.Add(query, batch)
 	}
+	f.Add("shared=1&packed=1", codec.Append(nil, &httpwire.Keys{Keys: bytes.Fields([]byte("a c a b zz"))}))
 	f.Add("epoch=2", codec.Append(nil, &httpwire.Watched{Spans: []httpwire.HeldSpan{{HeldEnd: 2, Sum: httpwire.SumOf(nil)}, {}}}))
 	f.Fuzz(func(t *testing.T, query string, body []byte) {
 		ended, end := context.WithCancel(t.Context())

@@ -33,7 +33,10 @@ const (
 // postKeys tells the two kinds of batch apart. The plain binary one holds
 // unrelated reads, each of which gets a proof of its own.
 func (s *Server) postKeys(x *exchange) error {
-	if inJSON := x.bodyIsJSON(); inJSON || x.q.Shared {
+	inJSON := x.bodyIsJSON()
+	if x.q.Packed && (inJSON || !x.q.Shared) {
+		return httpwire.Errorf(httpwire.BadInput, "packed needs shared, and a binary body")
+	} else if inJSON || x.q.Shared {
 		return s.many(x, inJSON)
 	}
 	return s.keys(x)
@@ -150,6 +153,8 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 	reply := httpwire.Parts{Parts: g.parts}
 	if reply.Head, err = s.head(x, g.epoch); err != nil {
 		return err
+	} else if x.q.Packed && g.bytes <= maxPackedBytes {
+		return s.sendPacked(x, g, reply.Head)
 	}
 	return x.sendBinary(&reply)
 }
