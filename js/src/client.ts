@@ -323,7 +323,7 @@ export class Client {
   async resumeWatch(state: Uint8Array, options: ResumeOptions = {}): Promise<Watcher> {
     const { signal, ...how } = parseOptions(options, RESUME_OPTIONS);
     const { prefix, signedRoot, pages } = decodeWatchState(state);
-    this.verifier.sealedRoot(signedRoot); // Otherwise the nodes would be blamed for it.
+    await this.verifier.sealedRootAsync(signedRoot); // Otherwise the nodes would be blamed for it.
     const root = await this.nodes.ask(signal, (node) => this.log.link(node, signedRoot));
     return new Watcher(this.watchSource(), prefix, how, root, pages);
   }

@@ -9,7 +9,8 @@ import type { Growth, Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
 import { logOf } from "./sealers.js";
 import type { SealedStatement } from "./statement.js";
-import type { Verifier } from "./verifier.js";
+import { inSlices } from "./steps.js";
+import type { ProvenRoot, Verifier } from "./verifier.js";
 
 const MAX_CACHED_ROOTS = 256;
 
@@ -32,6 +33,7 @@ export class Follower {
   /** The newest epoch that a statement has shown. */
   private confirmed = 0;
   private readonly byEpoch = new Map<number, TrustedRoot>();
+  private readonly checks = new Set<{ verifier: Verifier; signedRoot: Uint8Array; result: Promise<ProvenRoot> }>();
 
   constructor(
     public verifier: Verifier,
@@ -132,7 +134,7 @@ export class Follower {
   private async takeSigned(node: Connection, signedRoot: Uint8Array, consistency: Uint8Array[], have: number | undefined): Promise<TrustedRoot> {
     if (!this.relays) return this.adopt(node, { signedRoot, have, consistency });
     // The node's proof may lead to another size than the cosigned one.
-    return this.adopt(node, { signedRoot: await this.relays.cosign(node, this.verifier.sealedRoot(signedRoot), this.growthFrom(node)), have, consistency: [] });
+    return this.adopt(node, { signedRoot: await this.relays.cosign(node, await this.verifier.sealedRootAsync(signedRoot), this.growthFrom(node)), have, consistency: [] });
   }
 
   /** If node refuses, others are asked: it may be cut off from the newer checkpoint, and be the only one with the answer. */
@@ -158,12 +160,23 @@ export class Follower {
     };
   }
 
+  /** Checks a root in slices. The replies that bring the same one meanwhile share that. */
+  private check(signedRoot: Uint8Array): Promise<ProvenRoot> {
+    const { verifier, checks } = this;
+    for (const check of checks) if (check.verifier === verifier && equal(check.signedRoot, signedRoot)) return check.result;
+    const check = { verifier, signedRoot, result: inSlices(verifier.rootSteps(signedRoot)).finally(() => checks.delete(check)) };
+    checks.add(check);
+    return check.result;
+  }
+
   /** No call waits for another's node. So others may move the head meanwhile, and then the root is tied to the new one. */
   private async adopt(node: Connection, offer: Offer): Promise<TrustedRoot> {
-    for (const known of this.byEpoch.values()) if (equal(known.signedRoot, offer.signedRoot)) return known;
     for (;;) {
-      const [head, before] = [this.head, this.verifier];
-      const { verifier, ...root } = offer.saved ? before.sealedRoot(offer.signedRoot) : before.provenRoot(offer.signedRoot);
+      for (const known of this.byEpoch.values()) if (equal(known.signedRoot, offer.signedRoot)) return known;
+      const before = this.verifier;
+      const { verifier, ...root } = await (offer.saved ? before.sealedRootAsync(offer.signedRoot) : this.check(offer.signedRoot));
+      if (this.verifier !== before) continue;
+      const { head } = this;
       // A hand-over says which of the client's roots the new log must have, so it is followed before they are compared.
       if (logOf(verifier.lastSuccession) > logOf(before.lastSuccession)) {
         this.follow(verifier);

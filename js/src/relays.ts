@@ -6,6 +6,7 @@ import { type Failure, must, NoAnswerError, RefusedError } from "./errors.js";
 import type { Connection } from "./http.js";
 import { Nodes } from "./nodes.js";
 import { cosignaturesOf, moveSignedRoot, Witnesses } from "./rootlog.js";
+import { inSlices, type Steps } from "./steps.js";
 import type { ProvenRoot, Verifier } from "./verifier.js";
 
 /** A witness has 10 s to answer, and may just have begun on an older checkpoint. */
@@ -27,13 +28,7 @@ const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 /** The good cosignatures of several relays, by checkpoint and by witness. */
 type Pool = Map<string, Map<string, Uint8Array>>;
 
-function unlessInvalid<T>(check: () => T): T | undefined {
-  try {
-    return check();
-  } catch {
-    return undefined;
-  }
-}
+const unlessInvalid = <T>(check: Steps<T>): Promise<T | undefined> => inSlices(check).catch(() => undefined);
 
 /** A question for a checkpoint of at least some size, which some of these witnesses have cosigned. */
 interface Wish {
@@ -53,7 +48,7 @@ const slowerWitness: Search = (wish, { signedRoot }) => {
 };
 
 async function offerOf(relay: Connection, verifier: Verifier, { size, keyHashes }: Wish, need: number): Promise<ProvenRoot> {
-  const offer = verifier.sealedRoot(await relay.post("cosigned", concat([Uint8Array.of(1), varint(size), varint(need), list(keyHashes.map(fromHex))])));
+  const offer = await verifier.sealedRootAsync(await relay.post("cosigned", concat([Uint8Array.of(1), varint(size), varint(need), list(keyHashes.map(fromHex))])));
   must(offer.checkpoint.size >= size, "the relay sent an older checkpoint");
   return offer;
 }
@@ -97,9 +92,9 @@ export class Relays {
     let askAll: () => void;
     const headStart = Promise.race([pause(HEDGE_MS), new Promise<void>((resolve) => (askAll = resolve))]);
 
-    const pooled = (offer: ProvenRoot) => {
-      const alone = unlessInvalid(() => verifier.provenRoot(offer.signedRoot));
-      const passing = alone ?? this.join(pool, verifier, offer);
+    const pooled = async (offer: ProvenRoot) => {
+      const alone = await unlessInvalid(verifier.rootSteps(offer.signedRoot));
+      const passing = alone ?? (await this.join(pool, verifier, offer));
       if (passing) this.divided = !alone;
       return passing;
     };
@@ -110,7 +105,7 @@ export class Relays {
         try {
           return await relay.ask(over.signal, async (connection) => {
             const offer = await offerOf(connection, verifier, whole, need);
-            return pooled(offer) ?? verifier.provenRoot(offer.signedRoot); // That says what is lacking.
+            return (await pooled(offer)) ?? inSlices(verifier.rootSteps(offer.signedRoot)); // That says what is lacking.
           });
         } catch (error) {
           if (!(error instanceof NoAnswerError)) throw error;
@@ -131,7 +126,7 @@ export class Relays {
       for (let wish = whole; ; ) {
         const offer = await relay.ask(over.signal, (connection) => offerOf(connection, verifier, wish, 1)).catch(() => undefined);
         over.signal.throwIfAborted();
-        const root = offer && pooled(offer);
+        const root = offer && (await pooled(offer));
         if (root) return root;
         wish = (offer && next(wish, offer)) ?? (await pause(HEDGE_MS).then(() => whole));
       }
@@ -151,16 +146,16 @@ export class Relays {
   }
 
   /** Adds an offer's good cosignatures to the pool, and returns its root if that passes with all that the pool has for it. */
-  private join(pool: Pool, verifier: Verifier, { checkpoint, signedRoot }: ProvenRoot): ProvenRoot | undefined {
+  private async join(pool: Pool, verifier: Verifier, { checkpoint, signedRoot }: ProvenRoot): Promise<ProvenRoot | undefined> {
     const { keys, keyHashes, need } = this.policy;
     const { cosignatures, replace } = cosignaturesOf(signedRoot);
     const good = pool.get(toHex(checkpoint.hash)) ?? new Map<string, Uint8Array>();
     pool.set(toHex(checkpoint.hash), good);
     for (const [i, key] of keys.entries()) {
       const its = !good.has(key) && cosignatures.find((c) => c.keyHash === keyHashes[i]);
-      if (its && unlessInvalid(() => verifier.provenRoot(signedRoot, new Witnesses({ keys: [key] })))) good.set(key, its.encoded);
+      if (its && (await unlessInvalid(verifier.rootSteps(signedRoot, new Witnesses({ keys: [key] }))))) good.set(key, its.encoded);
     }
-    return good.size >= need ? unlessInvalid(() => verifier.provenRoot(replace([...good.values()]))) : undefined;
+    return good.size >= need ? unlessInvalid(verifier.rootSteps(replace([...good.values()]))) : undefined;
   }
 }
 

@@ -8,6 +8,7 @@ import { list, Reader, varint } from "./encoding.js";
 import { must } from "./errors.js";
 import { parseList, parseOptions } from "./options.js";
 import { type Lineage, logOf, PUBLIC_KEY_BYTES, readSignatures, readSuccessions, SIGNATURE_BYTES, signs } from "./sealers.js";
+import type { Steps } from "./steps.js";
 
 const MAX_SIGNED_ROOT_BYTES = 2 << 20;
 const MAX_WITNESSES = 64;
@@ -119,13 +120,13 @@ export class Witnesses {
   }
 
   /** @internal */
-  check(checkpointText: Uint8Array, cosignatures: readonly Cosignature[]): void {
+  *check(checkpointText: Uint8Array, cosignatures: readonly Cosignature[]): Steps<void> {
     const cosigned = new Set<string>();
     for (const { keyHash, publicKey } of this.witnesses) {
       const found = cosignatures.find((c) => c.keyHash === keyHash);
       if (!found) continue;
       const message = concat([toBytes(`cosignature/v1\ntime ${found.timeS}\n`), checkpointText]);
-      if (signs(publicKey, message, found.signature)) cosigned.add(toHex(publicKey));
+      if (yield* signs(publicKey, message, found.signature)) cosigned.add(toHex(publicKey));
     }
     must(cosigned.size >= this.need, `${cosigned.size} witnesses cosigned the root, and ${this.need} must`);
   }
@@ -172,7 +173,7 @@ export function cosignaturesOf(signedRoot: Uint8Array) {
  * Checks a signed root, and returns it with the lineage extended by its successions. No signature covers the
  * list of those, so the bytes that it returns have the lineage's own, and verify under the founding key too.
  */
-export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnesses, signedRoot: Uint8Array) {
+export function* readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnesses, signedRoot: Uint8Array) {
   const { header, checkpoint, inclusion, rest: r } = splitSignedRoot(signedRoot);
   const signatures = readSignatures(r);
   const cosignatures = readCosignatures(r);
@@ -181,14 +182,14 @@ export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnes
   r.end();
 
   must(header.epoch < checkpoint.size, "the epoch is past the end of the root log");
-  const lineage = known.extend(successions);
+  const lineage = yield* known.extend(successions);
   const leaf = hash(toBytes("\0shardroot header 1\n"), uint(8, header.epoch), header.root, uint(8, header.timeMs));
   must(equal(rootOfPath(leaf, header.epoch, checkpoint.size, inclusion), checkpoint.hash), "the root is not in the root log");
   must(!lineage.lostBy(header.epoch, checkpoint.size - 1), "the root log has an epoch that its hand-over declares lost");
   const log = logOf(checkpoint.size - 1);
   const text = toBytes(`shardroot/${toHex(id)}${log > 0 ? `/${log}` : ""}\n${checkpoint.size}\n${base64.encode(checkpoint.hash)}\n`);
-  lineage.checkSigned(checkpoint.size - 1, text, signatures);
-  witnesses.check(text, cosignatures);
+  yield* lineage.checkSigned(checkpoint.size - 1, text, signatures);
+  yield* witnesses.check(text, cosignatures);
   const whole = concat([start, lineage.encodeUpTo(checkpoint.size - 1, successions.length)]);
   must(whole.length <= MAX_SIGNED_ROOT_BYTES, "the signed root has no room for its successions");
   return { header, checkpoint, lost: lineage.lostBy(header.epoch) !== undefined, lineage, signedRoot: whole };

@@ -6,6 +6,7 @@ import type { Handover } from "./answers.js";
 import { concat, equal, hash, toBigInt, toBytes, toHex } from "./bytes.js";
 import { list, type Reader } from "./encoding.js";
 import { must } from "./errors.js";
+import type { Steps } from "./steps.js";
 
 export const PUBLIC_KEY_BYTES = 32;
 export const SIGNATURE_BYTES = 64;
@@ -61,10 +62,11 @@ function pointOf(bytes: Uint8Array): Point | undefined {
  * Reports whether signature is good under RFC 8032, section 5.1.7, and its key is not of small order. The library's own
  * check first builds a table for the base point, which would freeze a phone for as long as a dozen checks take.
  */
-export function signs(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
+export function* signs(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): Steps<boolean> {
   const [encodedR, s] = [signature.subarray(0, PUBLIC_KEY_BYTES), littleEndian(signature.subarray(PUBLIC_KEY_BYTES))];
   const [a, r] = [pointOf(publicKey), pointOf(encodedR)];
   if (signature.length !== SIGNATURE_BYTES || !a || !r || s >= ORDER || a.isSmallOrder()) return false;
+  yield;
   const k = littleEndian(sha512(concat([encodedR, publicKey, message]))) % ORDER;
   // The two products of [k]A - [s]B share their doublings.
   const addends = [undefined, a, Point.BASE.negate(), a.subtract(Point.BASE)];
@@ -72,6 +74,7 @@ export function signs(publicKey: Uint8Array, message: Uint8Array, signature: Uin
   for (let bit = BigInt(ORDER.toString(2).length - 1); bit >= 0n; bit--) {
     const addend = addends[Number(((k >> bit) & 1n) + 2n * ((s >> bit) & 1n))];
     sum = addend ? sum.double().add(addend) : sum.double();
+    if (bit % 8n === 0n) yield;
   }
   return r.add(sum).clearCofactor().is0();
 }
@@ -103,13 +106,13 @@ export function readSuccessions(r: Reader): Succession[] {
   return r.list("successions", readOne, MAX_SUCCESSIONS);
 }
 
-function checkMajority(sealers: readonly Uint8Array[], message: Uint8Array, signatures: readonly Signature[]): void {
+function* checkMajority(sealers: readonly Uint8Array[], message: Uint8Array, signatures: readonly Signature[]): Steps<void> {
   must(2 * signatures.length > sealers.length, "too few sealers signed");
   let last = -1n;
   for (const { index, bytes } of signatures) {
     const publicKey = sealers[Number(index)];
     must(index > last && publicKey !== undefined, "the signers are unknown, repeated or out of order");
-    must(signs(publicKey, message, bytes), "a sealer's signature is wrong");
+    must(yield* signs(publicKey, message, bytes), "a sealer's signature is wrong");
     last = index;
   }
 }
@@ -124,16 +127,17 @@ export class Lineage {
   ) {}
 
   /** Checks a chain that starts at the founding, and returns the longer of it and this. */
-  extend(offered: readonly Succession[]): Lineage {
-    return offered.reduce<Lineage>((lineage, succession, i) => {
-      const known = lineage.successions[i];
-      if (!known) return lineage.succeed(succession);
-      must(equal(known.terms, succession.terms), "a succession contradicts the registry key");
-      return lineage;
-    }, this);
+  *extend(offered: readonly Succession[]): Steps<Lineage> {
+    let longer: Lineage | undefined;
+    for (const [i, succession] of offered.entries()) {
+      const known = this.successions[i];
+      if (known) must(equal(known.terms, succession.terms), "a succession contradicts the registry key");
+      else longer = yield* (longer ?? this).succeed(succession);
+    }
+    return longer ?? this;
   }
 
-  private succeed(succession: Succession): Lineage {
+  private *succeed(succession: Succession): Steps<Lineage> {
     const { epoch, terms, signatures, handover } = succession;
     must(epoch > (this.successions.at(-1)?.epoch ?? 0n) && epoch <= Number.MAX_SAFE_INTEGER, "the successions are out of order");
     const history = hash(this.founding, ...this.successions.map((earlier) => earlier.terms));
@@ -141,19 +145,19 @@ export class Lineage {
     if (handover) {
       must(Number(epoch) === logStart(Number(epoch)), "a hand-over does not lead to the start of a root log");
       must(this.beginsLogOf(handover.base) && !this.lostBy(handover.base), "the base of a hand-over is no epoch of the registry's");
-      this.checkSigned(this.lastEpoch, text("appointment", list(handover.recoveryKeys)), handover.appointment);
-      checkMajority(handover.recoveryKeys, text("hand-over", terms), signatures);
+      yield* this.checkSigned(this.lastEpoch, text("appointment", list(handover.recoveryKeys)), handover.appointment);
+      yield* checkMajority(handover.recoveryKeys, text("hand-over", terms), signatures);
     } else {
-      this.checkSigned(Number(epoch), text("succession", terms), signatures);
+      yield* this.checkSigned(Number(epoch), text("succession", terms), signatures);
     }
     return new Lineage(this.founding, this.founders, [...this.successions, succession]);
   }
 
   /** Checks that a majority of an epoch's sealers signed message. No sealers have a say in another root log. */
-  checkSigned(epoch: number, message: Uint8Array, signatures: readonly Signature[]): void {
+  *checkSigned(epoch: number, message: Uint8Array, signatures: readonly Signature[]): Steps<void> {
     must(this.beginsLogOf(epoch), "no hand-over leads to that epoch's root log");
     const sealers = this.successions.filter((s) => s.epoch <= epoch).at(-1)?.sealers ?? this.founders;
-    checkMajority(sealers, message, signatures);
+    yield* checkMajority(sealers, message, signatures);
   }
 
   private beginsLogOf(epoch: number): boolean {

@@ -7,6 +7,7 @@ import { must } from "./errors.js";
 import { Outcomes } from "./outcome.js";
 import { rootOfPath } from "./rootlog.js";
 import { type Lineage, logOf, readSignatures, readSuccessions } from "./sealers.js";
+import { atOnce } from "./steps.js";
 
 const MAX_STATEMENT_BYTES = 2 << 20;
 const MAX_ANNEX_BYTES = 8 << 20;
@@ -96,8 +97,8 @@ export class SealedStatement {
     const text = concat([toBytes("shardroot statement 1\n"), id, r.since(start)]);
     const [signatures, successions] = [readSignatures(r), readSuccessions(r)];
     r.end();
-    this.lineage = known.extend(successions);
-    this.lineage.checkSigned(epoch, text, signatures);
+    this.lineage = atOnce(known.extend(successions));
+    atOnce(this.lineage.checkSigned(epoch, text, signatures));
   }
 
   /** Throws a VerificationError unless path shows that leaf was a shard's in this epoch. */

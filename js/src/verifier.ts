@@ -78,7 +78,7 @@ export class Verifier {
     await loadCurve();
     const scheme = await inSlices(Scheme.read(r));
     const founders = readSealers(r);
-    const lineage = new Lineage(r.since(0), founders).extend(readSuccessions(r));
+    const lineage = await inSlices(new Lineage(r.since(0), founders).extend(readSuccessions(r)));
     r.end();
     return new Verifier(scheme, lineage, policy, parseKept(history));
   }
@@ -215,19 +215,24 @@ export class Verifier {
 
   /** Checks a signed root. It stays valid for ever, so compare its epoch or time with what you asked for. */
   checkSignedRoot(signedRoot: Uint8Array): SignedRoot {
-    const { header, checkpoint, lost, verifier } = this.provenRoot(signedRoot);
+    const { header, checkpoint, lost, verifier } = atOnce(this.rootSteps(signedRoot));
     return { header, checkpoint, lost, verifier };
   }
 
   /** @internal It is checkSignedRoot, with the bytes to keep. */
-  provenRoot(signedRoot: Uint8Array, witnesses = this.witnesses): ProvenRoot {
-    const { lineage, ...root } = readSignedRoot(this.scheme.id, this.lineage, witnesses, signedRoot);
+  *rootSteps(signedRoot: Uint8Array, witnesses = this.witnesses): Steps<ProvenRoot> {
+    const { lineage, ...root } = yield* readSignedRoot(this.scheme.id, this.lineage, witnesses, signedRoot);
     return { ...root, verifier: this.following(lineage) };
   }
 
-  /** @internal It is provenRoot for the sealers' signatures alone. */
+  /** @internal It checks the sealers' signatures alone. */
   sealedRoot(signedRoot: Uint8Array): ProvenRoot {
-    return this.provenRoot(signedRoot, new Witnesses());
+    return atOnce(this.rootSteps(signedRoot, new Witnesses()));
+  }
+
+  /** @internal It is sealedRoot that lets the page go on meanwhile. */
+  sealedRootAsync(signedRoot: Uint8Array): Promise<ProvenRoot> {
+    return inSlices(this.rootSteps(signedRoot, new Witnesses()));
   }
 
   /**
@@ -251,7 +256,7 @@ export class Verifier {
     let signed: SignedRoot | undefined;
     if (root === undefined) {
       must(signedRoot.length > 0, "the receipt holds no signed root, so checking it needs a root");
-      signed = this.checkSignedRoot(signedRoot);
+      signed = yield* this.rootSteps(signedRoot);
       root = signed.header.root;
     }
     const basis = { root, header: signed?.header, lost: signed?.lost ?? false };

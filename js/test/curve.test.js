@@ -62,7 +62,7 @@ test("sums of every length, with weights of every size, are those of the whole l
 test("signatures are judged as the larger Ed25519 library judges them", () => {
   const judge = (key, message, signature) => {
     const want = ed25519.verify(signature, message, key, { zip215: false });
-    assert.equal(ours.signs(key, message, signature), want);
+    assert.equal(ours.atOnce(ours.signs(key, message, signature)), want);
     return want;
   };
   const littleEndian = (n) => Buffer.from(n.toString(16).padStart(64, "0"), "hex").reverse();
