@@ -347,10 +347,10 @@ test("the manual's example compiles and runs from `npm pack`, outside the checko
   writeFileSync(join(cwd, "package.json"), JSON.stringify({ type: "module" }));
   await run("npm", ["install", "--offline", "--no-audit", "--no-fund", `./${stdout.trim()}`], { cwd });
   const [, example] = /```js\n(.*?)```/s.exec(readFileSync(join(REPOSITORY, "docs", "browser-client.md"), "utf8"));
-  writeFileSync(join(cwd, "main.ts"), example.replace("c2hhcmRyb290…", cluster.registryKey).replace("http://127.0.0.1:7400", cluster.urls[0]));
+  writeFileSync(join(cwd, "main.ts"), example.replaceAll("pkg/", "example/").replace("c2hhcmRyb290…", cluster.registryKey).replace("http://127.0.0.1:7400", cluster.urls[0]));
   await run(join(PACKAGE, "node_modules", ".bin", "tsc"), ["--strict", "--module", "nodenext", "--target", "es2022", "main.ts"], { cwd });
-  await cluster.load([{ key: "npm/zlib", value: "1.2" }]);
-  assert.match((await run(process.execPath, ["main.js"], { cwd })).stdout, /^1\.2 at epoch \d+\n1 true\nkey \d+\n$/);
+  await cluster.load([{ key: "example/left-pad", value: "1.3.0" }]);
+  assert.equal((await run(process.execPath, ["main.js"], { cwd })).stdout, "1.3.0\n1 true\nkey\n");
 });
 
 test("in Chromium", { skip: noBrowser }, async (t) => {
