@@ -35,7 +35,7 @@ type faultCase struct {
 	MostRequests              int64
 	Crowd                     int
 	OutageMs, LeastMs, MostMs int64
-	Reads                     []string
+	Reads, Holder             []string
 	Scripts                   [][]string
 }
 
@@ -87,7 +87,7 @@ func TestTheFaultCasesOfBothClients(t *testing.T) {
 				f.clock = func() time.Time { return time.Now().Add(time.Hour) }
 			}
 			f.put(nil)
-			run := map[string]func(*testing.T, *fake) string{"root": c.readRoot, "put": c.write, "commit": c.write}[c.Call]
+			run := map[string]func(*testing.T, *fake) string{"root": c.readRoot, "get": c.readRoot, "put": c.write, "commit": c.write}[c.Call]
 			if got := run(t, f); got != c.Want {
 				t.Errorf("got %q, want %q", got, c.Want)
 			}
@@ -116,14 +116,22 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 		f.config.RegistryKey = must(verify.NewRegistryKey(f.setup.Params, f.setup.VerifyingKey, []ed25519.PublicKey{stranger})).Bytes()
 	}
 	var requests, lies, outageEnd atomic.Int64
-	for i, script := range c.Scripts {
+	scripts, holder, path := c.Scripts, f.shards.Peers[len(c.Scripts)%len(f.nodes)], httpwire.PathRoot
+	if c.Holder != nil {
+		scripts = append(scripts, c.Holder)
+		f.place([]wire.Peer{holder.ID}, "g", "p")
+	}
+	if c.Call == "get" {
+		path = httpwire.PathKey
+	}
+	for i, script := range scripts {
 		next := replies(script)
 		f.nodes[i].set(faults{history: served, pass: func(w http.ResponseWriter, r *http.Request, body []byte) {
-			if c.Crowd > 0 && time.Now().UnixMilli() >= outageEnd.Load() {
+			if c.Crowd > 0 && time.Now().UnixMilli() >= outageEnd.Load() || c.Holder != nil && !strings.HasPrefix(r.URL.Path, path) {
 				_, _ = w.Write(body)
 				return
 			}
-			if r.URL.Path == httpwire.PathRoot {
+			if strings.HasPrefix(r.URL.Path, path) && i < len(c.Scripts) {
 				requests.Add(1)
 			}
 			switch reply := next(); reply {
@@ -134,6 +142,9 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 				if r.URL.Path == httpwire.PathRoot {
 					body[len(body)-8] ^= 1 // It is in a signature.
 				}
+			case "refers":
+				w.WriteHeader(httpwire.NotHeld.HTTPStatus())
+				body = must(json.Marshal(httpwire.Error{Code: httpwire.NotHeld, Nodes: []httpwire.Node{{ID: holder.ID, URL: holder.URL}}}))
 			case "cut":
 				panic(http.ErrAbortHandler)
 			case "gzip", "deflate":
@@ -166,6 +177,9 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 	}
 	began := time.Now()
 	root, err := reader.Root(t.Context())
+	if c.Call == "get" {
+		_, err = reader.Get(t.Context(), []byte("a"))
+	}
 	err = cmp.Or(crowd.Wait(), err)
 	if took := time.Since(began).Milliseconds(); took < c.LeastMs || c.MostMs > 0 && took > c.MostMs {
 		t.Errorf("it took %d ms", took)

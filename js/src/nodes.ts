@@ -10,6 +10,7 @@ import { type AddressKind, Reach } from "./reach.js";
 import { Budget } from "./retry.js";
 import { type Rivalry, Rivals } from "./rivals.js";
 import { runRound, type Search, type Target } from "./round.js";
+import { PASSING, SearchGap, Sparing } from "./seeds.js";
 import { Rests, Spending } from "./spending.js";
 import { Throttle } from "./throttle.js";
 import { Traffic } from "./traffic.js";
@@ -23,11 +24,12 @@ const [SUSPECT_MS, LIAR_MS] = [2000, 60_000];
 /** A client whose far seed has given so many answers looks for a nearer node among so many of the map's. */
 const [ANSWERS_BEFORE_MAP, MAX_MAPPED] = [16, 16];
 
-/** After one of these refusals a call goes through its nodes again, at most MAX_ROUNDS times in all, with pauses that double. */
-const PASSING = ["recovering", "overloaded"];
-/** Behind a front, all attempts of a round may reach one node that is down, cut off or lying. So these may pass too, as may all that is no refusal. */
+/** Behind a front, all attempts of a round may reach one node that is down, cut off or lying. So these may pass there too, as may all that is no refusal. */
 const PASSING_AT_FRONT = /^(future_epoch|stale|not_held|unavailable)$/;
+/** The pauses between them double. */
 const MAX_ROUNDS = 6;
+/** A call that has spared some seeds asks them at the latest when one part in so many of its time has passed. */
+const SEARCH_SHARE = 3;
 /** A proxy's redirect or refusal would only come again. The second round is for a node that has posed as one. */
 const MAX_PROXY_ROUNDS = 2;
 /** So many more rounds may fail for a front's rate limit. */
@@ -85,6 +87,7 @@ export class Nodes {
   /** @internal It is the client's one budget, for its writes too. */
   readonly retries = new Budget();
   private readonly rests = new Rests();
+  private readonly searchGap = new SearchGap();
   /** The last race has failed, so the next is a retry. */
   private raceLost = false;
   private readonly traffic: Traffic;
@@ -147,6 +150,7 @@ export class Nodes {
     const { spending } = call;
     let [round, easedAt, overloaded] = [0, 0, false];
     let failures: Failure[] = [];
+    const sparing = new Sparing(this.searchGap);
     spending.deadline = () => {
       overloaded ||= failures.some(({ error }) => error instanceof RefusedError && error.code === "overloaded");
       if (overloaded) this.rivals.noteOverload(rivalry);
@@ -156,7 +160,7 @@ export class Nodes {
     };
     for (let pauses = 0, throttled = 0; ; round++) {
       failures = [];
-      const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay, holders.length > 0 ? await this.allowed(holders, failures) : []);
+      const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay, sparing, holders.length > 0 ? await this.allowed(holders, failures) : []);
       const outcome = await runRound(call, search, attempt);
       if (outcome) return outcome.result;
       // A round that waited for a timeout has been long enough.
@@ -171,9 +175,15 @@ export class Nodes {
       [spending.kind, spending.asked] = ["repeat", false];
       const askedMs = spending.pauseMs(failures);
       const hasRounds = round + 1 < MAX_ROUNDS || (overloaded && this.rivals.underWay > 1);
-      if (!passing || !hasRounds || performance.now() + askedMs > deadline) throw new NoAnswerError(failures);
-      const ownMs = FIRST_PAUSE_MS * 2 ** Math.min(pauses++, MAX_ROUNDS - 2) * (0.5 + Math.random());
-      await new Promise((resolve) => setTimeout(resolve, Math.max(ownMs, askedMs)));
+      const ends = !passing || !hasRounds || performance.now() + askedMs > deadline;
+      const pauseMs = Math.max(askedMs, FIRST_PAUSE_MS * 2 ** Math.min(pauses, MAX_ROUNDS - 2) * (0.5 + Math.random()));
+      if (sparing.nextRound(ends || performance.now() + pauseMs > call.beganAt + this.timeoutMs / SEARCH_SHARE)) {
+        [round, spending.kind] = [round - 1, "failover"];
+        continue;
+      }
+      if (ends) throw new NoAnswerError(failures);
+      pauses++;
+      await new Promise((resolve) => setTimeout(resolve, pauseMs));
     }
   }
 
@@ -285,7 +295,7 @@ export class Nodes {
   }
 
   /** Goes through each holder and each seed, and then the nodes that it names. */
-  private direct(failures: Failure[], slowerWay: readonly string[], holders: readonly string[]): Search {
+  private direct(failures: Failure[], slowerWay: readonly string[], sparing: Sparing, holders: readonly string[]): Search {
     // A node is asked once. What it named counts again in a later seed's turn, which an earlier one thus cannot use up.
     const named = new Map<string, string[]>();
     const spent = new Set<string>();
@@ -297,10 +307,13 @@ export class Nodes {
     };
     const seeds = this.bestFirst(this.nearest && !this.suspects.has(this.nearest) ? [...this.seeds, this.nearest] : this.seeds);
     const present = holders.filter((url) => !this.away.has(url));
-    const entries = [...present.filter((url) => !this.suspects.has(url)), ...present, ...seeds, ...holders];
+    const first = [...sparing.holders, ...present.filter((url) => !this.suspects.has(url)), ...present];
+    const entries = [...first, ...seeds, ...holders];
     return {
       next: (silent) => {
         for (const seed of entries) {
+          // A round that waits for a silent node is the call's last, and may be a liar's doing.
+          if (!first.includes(seed) && !holders.includes(seed) && !named.has(seed) && silent.length === 0 && sparing.spares()) continue;
           const visited = new Set<string>();
           for (let queue = [seed], url; visited.size <= MAX_REFERRALS && (url = queue.find((each) => !visited.has(each))); ) {
             visited.add(url);
@@ -326,11 +339,14 @@ export class Nodes {
       failed: async (node, error) => {
         failures.push(this.failed(node, error));
         if (error instanceof RefusedError) named.set(node.url, await this.allowed(error.nodes, failures));
+        // The next round, or call, begins with other seeds.
+        if (sparing.note(node.url, error, named.get(node.url) ?? []) && seeds.includes(node.url)) this.demote(node.url);
       },
       answered: (url, silent) => {
         // A seed that refuses, or names nodes that stall, would otherwise have the first turn in every call.
         for (const loser of [...spent, ...silent]) this.demote(loser);
         this.acquit(url);
+        sparing.noteAnswer();
         this.seekNearer(url, [...named.values()].find((urls) => urls.includes(url)));
       },
     };

@@ -36,23 +36,27 @@ async function readRoot(t, log, c) {
   let [requests, lies] = [0, 0];
   const { fingerprint } = await Verifier.create(log.registryKey);
   let outageEnd = c.crowd ? 0 : Infinity;
-  const nodes = await Promise.all(c.scripts.map((script) => serveFor(t, (url, request) => {
-    if (performance.now() >= outageEnd) return log.answer(url);
-    requests++;
+  const path = c.call === "get" ? "/v1/key" : "/v1/root";
+  const serveScript = (script) => serveFor(t, (url, request) => {
+    if (performance.now() >= outageEnd || url.pathname !== path) return log.answer(url);
+    if (script !== c.holder) requests++;
     const reply = fingerprint.startsWith(url.searchParams.get("registry") ?? "") ? next(script) : "wrong_registry";
+    if (reply === "refers") return { status: 421, body: { error: "not_held", message: "", nodes: [{ url: holder }] } };
+    if (reply in STATUS) return { status: STATUS[reply], body: { error: reply, message: "", epoch: 4 } };
+    if (reply in PROXY_REPLIES) return PROXY_REPLIES[reply];
     const honest = log.answer(url);
     if (reply === "cut") request.socket.destroy();
     if (reply in COMPRESS) return { headers: { "Content-Encoding": reply }, body: COMPRESS[reply](bytesOf(honest.body)) };
-    const others = { honest, garbage: { body: "{}" }, forged: { body: { ...honest.body, signed_root: forge(honest.body.signed_root) } }, ...PROXY_REPLIES };
-    return others[reply] ?? { status: STATUS[reply], body: { error: reply, message: "", epoch: 4 } };
-  })));
+    return { garbage: { body: "{}" }, forged: { body: { ...honest.body, signed_root: forge(honest.body.signed_root) } } }[reply] ?? honest;
+  });
+  const [holder, nodes] = [c.holder && (await serveScript(c.holder)), await Promise.all(c.scripts.map(serveScript))];
   const client = await Client.create({ registryKey, onBadAnswer: () => lies++, ...(c.front ? { front: nodes[0] } : { nodes }) });
   if (c.crowd) {
     await client.root();
     outageEnd = performance.now() + c.outageMs;
   }
   const beganAt = performance.now();
-  const outcome = await Promise.all(Array.from({ length: c.crowd ?? 1 }, () => client.root())).then(([root]) => root).then(({ epoch }) => `epoch ${epoch}`, ({ failures: [{ error }] }) =>
+  const outcome = await Promise.all(Array.from({ length: c.crowd ?? 1 }, () => (c.call === "get" ? client.get("a") : client.root()))).then(([root]) => root).then(({ epoch }) => `epoch ${epoch}`, ({ failures: [{ error }] }) =>
     ({ StaleRootError: "stale", VerificationError: "false", RefusedError: error.code })[error.name] ?? (error.message.includes("https://moved.example/") ? "moved" : "no answer"));
   assert.ok(requests <= (c.mostRequests ?? Infinity) && (lies === 0 || c.lies), `there were ${requests} requests, and ${lies} answers were called false`);
   const tookMs = performance.now() - beganAt;

@@ -39,6 +39,44 @@ test("a seed that only refuses goes to the back, and a refusal that may pass is 
   assert.equal((await (await clientOf(log, [starting])).root()).epoch, 1);
 });
 
+test("a lone reader after a power cut asks each seed about once, and a crowd's searches are a second apart", async (t) => {
+  simulate(t);
+  const log = new TestLog().seal(2);
+  t.mock.method(Math, "random", () => 0.5); // The crowd's pauses are then equal.
+  let [atSeeds, reply] = [0, undefined];
+  const holders = await Promise.all([0, 1, 2].map(() => serveFor(t, () => refusal("recovering", holders, 503))));
+  const seeds = await Promise.all(Array.from({ length: 10 }, () => serveFor(t, () => ++atSeeds && reply)));
+  const requestsOf = async (client, calls) => {
+    atSeeds = 0;
+    await Promise.all(Array.from({ length: calls }, () => assert.rejects(client.root(), /recovering/)));
+    return atSeeds;
+  };
+  reply = refusal("recovering", [], 503);
+  const starting = await requestsOf(await clientOf(log, seeds), 1);
+  reply = refusal("not_held", holders);
+  const client = await clientOf(log, seeds);
+  t.mock.method(client.nodes.retries, "take", () => 1); // As if its other reads earned all the retries that it could want.
+  const [lone, crowd] = [await requestsOf(client, 1), await requestsOf(client, 20)];
+  t.diagnostic(`the seeds got ${starting}, ${lone} and ${crowd} requests`);
+  assert.ok(starting <= 6 * 3 + 10 && lone <= 1 + 10 && crowd <= 20 + 10);
+});
+
+test("a root's signatures are checked in slices, and once for all the replies that bring it", async (t) => {
+  const log = new TestLog().seal(2);
+  const client = await clientOf(log, [await serveFor(t, (url) => log.answer(url))]);
+  const [checks, { rootSteps }] = [[], client.verifier];
+  client.verifier.rootSteps = function* (...args) {
+    const steps = rootSteps.apply(this, args);
+    for (let step = steps.next(), n = checks.push(0) - 1; ; step = steps.next(), checks[n]++) {
+      if (step.done) return step.value;
+      yield;
+    }
+  };
+  const signedRoot = Buffer.from(log.signedRoot());
+  const roots = await Promise.all([0, 1, 2].map(() => client.log.rootOf(undefined, { epoch: 1, signedRoot, consistency: [] })));
+  assert.deepEqual([roots.map(({ header }) => header.epoch), checks.length, checks[0] > 30], [[1, 1, 1], 1, true]);
+});
+
 test("a reply is bounded by what its path can hold, before it is parsed", async (t) => {
   simulate(t);
   const log = new TestLog().seal(2);
