@@ -63,3 +63,7 @@ The factor is that of the splits: each generation of them adds half of the recor
 No change to the conversion can lower it. That takes a store in which one shard reads another's rows.
 
 Disks of 400 and 600 MiB were refused with nothing changed. Those of 700 and 800 MiB had room for the records alone, so the node only warned that it wanted 1,495 MiB free, and then ran out of room. By then v0.1.0 refuses the folder, and the disk must be enlarged.
+
+**The refusal now comes first.** A store of 15 MiB whose shards came to 38 was accepted with 24 MiB free, and ran out of room with up to 32. So both cases needed about a third more than their records.
+A conversion that makes a store larger is now refused, with nothing changed, unless there is room for half as much again. That never asks for more than the figure that the node logs.
+The bug stays open, since the room that it needs is the same.

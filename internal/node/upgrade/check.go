@@ -63,7 +63,7 @@ func inspect(ctx context.Context, disk vfs.FS, from, dir string, params scheme.P
 	return old.survey(params, done)
 }
 
-// checkRoom refuses a conversion whose result cannot fit. The halves of a split shared their
+// checkRoom refuses a conversion that is not likely to fit. The halves of a split shared their
 // rows in the old store, and each has its own in the new one, so that may be far larger.
 func checkRoom(disk vfs.FS, dataDir, dir string, todo []*oldShard, log *slog.Logger) error {
 	usage, err := disk.GetDiskUsage(dataDir)
@@ -87,9 +87,11 @@ func checkRoom(disk vfs.FS, dataDir, dir string, todo []*oldShard, log *slog.Log
 	}
 	freeBytes, growthBytes := int64(usage.AvailBytes), newBytes-oldBytes
 	wantBytes := max(0, growthBytes) + oldBytes/spareShare + spareBytes
+	// The copies that splits bring also need room for their logs and compactions. To run out of it once begun leaves no way back.
+	leastBytes := min(growthBytes+min(growthBytes, newBytes/2), wantBytes)
 	// A conversion that was cut short may have filled the disk with shards that it will make again.
 	_, err = disk.Stat(disk.PathJoin(dataDir, oldDir, doneFile))
-	if begun := err == nil; freeBytes < growthBytes && !begun {
+	if begun := err == nil; freeBytes < leastBytes && !begun {
 		return fmt.Errorf("converting the store of v0.1.0 needs %d MiB free, since its shards have split within the proof window or since a pin, "+
 			"and %s has %d MiB: %w. Nothing was changed: make room, or run v0.1.0 again, unpin, and let the window pass", wantBytes>>20, dataDir, freeBytes>>20, store.ErrDiskFull)
 	}

@@ -68,10 +68,20 @@ func splitOften(t *testing.T) *registry.Process {
 		}
 		return nil
 	})
-	Check(t, dev.Process.Signal(os.Interrupt))
-	Check(t, dev.Wait())
 	nodes, err := filepath.Glob(filepath.Join(dir, "registry/machines/*/node-1"))
 	Check(t, err)
+	// The store has the splits once the WAL's segments of now are gone, which takes about a minute.
+	segments, err := filepath.Glob(filepath.Join(nodes[0], "data/wal/*"))
+	if len(segments) == 0 {
+		t.Fatalf("the node has no WAL (%v)", err)
+	}
+	for _, segment := range segments {
+		for _, err := os.Stat(segment); err == nil; _, err = os.Stat(segment) {
+			run("", "put", "00/0001", rand.Text())
+		}
+	}
+	Check(t, dev.Process.Signal(os.Interrupt))
+	Check(t, dev.Wait())
 	p, err := registry.ReadProcess(nodes[0])
 	Check(t, err)
 	return p
