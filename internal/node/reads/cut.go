@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -222,7 +223,12 @@ func (s *Service) cuts(ask func(*Service, wire.Message) (*wire.EpochReply, error
 	if err != nil {
 		return nil, err
 	}
-	root, err := s.checkRoot(reply.SignedRoot, epoch)
+	// These would keep the whole message alive, which may have megabytes.
+	for i := range reply.Shards {
+		shard := &reply.Shards[i]
+		shard.Lo, shard.Hi, shard.Commit = bytes.Clone(shard.Lo), bytes.Clone(shard.Hi), bytes.Clone(shard.Commit)
+	}
+	root, err := s.checkRoot(bytes.Clone(reply.SignedRoot), epoch)
 	if err != nil {
 		return nil, err
 	}

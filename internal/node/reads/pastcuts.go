@@ -213,6 +213,9 @@ func (s *Service) noteFetched(root *Root, shards []wire.SealedShard) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.fetched, func(epoch uint64, _ *epochRecord) bool { return epoch < v.epoch && s.provable(v, epoch) != nil })
+	if len(p.fetched) > 0 && s.cfg.StoredEpochs.Lack() > 0 {
+		return // It stays missed, and is asked for again.
+	}
 	p.fetched[root.Epoch] = p.fetched[root.Epoch].with(&epochRecord{signedRoot: root.Signed, shards: shards})
 	p.hurry()
 }

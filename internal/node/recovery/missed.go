@@ -40,10 +40,10 @@ func (m *Manager) AskMissed() []Job {
 	}
 	// The window may have moved on when the answers come, so each shard takes the one that was asked for it.
 	var epochs []uint64
-	asked := map[*Copy]uint64{}
+	asked, askedFor := map[*Copy]uint64{}, map[uint32]uint64{}
 	for _, c := range m.copies {
 		if epoch, ok := m.nextMissed(c); ok {
-			if asked[c] = epoch; !slices.Contains(epochs, epoch) {
+			if asked[c], askedFor[c.Shard()] = epoch, epoch; !slices.Contains(epochs, epoch) {
 				epochs = append(epochs, epoch)
 			}
 		}
@@ -60,7 +60,12 @@ func (m *Manager) AskMissed() []Job {
 	return job(machine.Urgent, func() {
 		for _, epoch := range epochs {
 			if shards, err := m.config.Cuts(epoch, numbers); err == nil {
-				got[epoch] = shards
+				got[epoch] = nil // Each answer has all the shards, and many epochs may be asked for.
+				for i := range shards {
+					if wanted, ok := askedFor[shards[i].Shard]; ok && wanted == epoch {
+						got[epoch] = append(got[epoch], shards[i])
+					}
+				}
 			}
 		}
 		if late && len(got) < len(epochs) {
