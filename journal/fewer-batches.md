@@ -67,6 +67,7 @@ In the model, with notices that take 0.3 s, an overloaded node answers within 3.
 |---|---|
 | [Even top radices](curve-costs.md#even-radices) | 10 to 18% of an opening's field multiplications, by count. That is about 1% of a write, and we could not resolve it |
 | A hint file waits for a tenth of the memory budget in log | They took 2.8 and 5 us a write in the profiles that met one, and come a third as often on the six-core nodes, by count. A start replays up to that much more |
+| Sealers scrub a small key of large slices in up to an hour, where each read 2 MB a second | The five sealers of six full shards took 25 us a write against 33, in one pair at 2,800 a second |
 | [A thin publisher sends one message in a round](many-publishers.md#one-message-in-a-round) | A crowd's signatures and streams take 21 us, and the release's 46 |
 
 ## Two suspicions
@@ -91,4 +92,5 @@ Figures are us of the 108.
 | Tables with a tooth at every bit | 1.5, and twice the memory, whose first touch costs as much |
 | Keys that are born with the weights' common factor | 1.7. Every stored and copied term would change |
 | Fewer messages among the sealers | Each has 60 a second, and half are check-ins, on which failover rests. All five take a tenth of a core |
+| A sealer visits its own address less often than each second | An eighth of a quiet sealer, but a copy of it would be found later |
 | Less garbage | A replica allocates 3 KB a write, and no site has over 7% of it |

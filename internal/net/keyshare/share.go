@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/priority"
@@ -17,8 +18,9 @@ import (
 // that all its custodians lose can never be made again.
 
 const (
-	// scrubGap is the time between two slices of the scrub.
-	scrubGap = time.Second
+	// scrubGap is the least time between two slices of the scrub. Large ones get slotGap for each
+	// slot, unless a pass would then take over scrubPass. A small key is otherwise read every minute.
+	scrubGap, slotGap, scrubPass = time.Second, 5 * time.Millisecond, time.Hour
 	// After a start the whole share is read, which may be 15 GB. After each slice the check rests for restFactor
 	// times what the process has computed meanwhile, on up to restCores. A busy sealer thus keeps
 	// most of its disk for its log.
@@ -129,11 +131,17 @@ func (h *Holder) Keep(ctx context.Context) {
 		h.log.Info("holding its share of the opening key")
 	}
 	folder := h.folder.Load()
-	for shard := uint32(0); wait.For(ctx, scrubGap); shard = (shard + 1) % uint32(folder.Manifest().Params.Shards()) {
-		if h.keeps(shard) {
+	shape := folder.Manifest().Params.Shape
+	for step, each := 0, scrubSteps(shape); wait.For(ctx, scrubGap); step = (step + 1) % (each * shape.Shards()) {
+		if shard := uint32(step / each); step%each == 0 && h.keeps(shard) {
 			folder.Uncache(shard)
 			_ = h.check(shard) // Complete tries again, and says why.
 		}
 		h.Complete(ctx) // The share also grows if two sealers come to be on one machine.
 	}
+}
+
+// scrubSteps returns how many scrubGaps lie between two slices.
+func scrubSteps(shape scheme.Shape) int {
+	return int(max(1, min(time.Duration(shape.Slots())*slotGap, scrubPass/time.Duration(shape.Shards()))/scrubGap))
 }

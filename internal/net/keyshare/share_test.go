@@ -125,3 +125,19 @@ func TestShareIsScrubbed(t *testing.T) {
 		}
 	})
 }
+
+func TestTheScrubSlowsOnlyForAFewLargeSlices(t *testing.T) {
+	for _, c := range []struct {
+		shape scheme.Shape
+		want  int
+	}{
+		{scheme.Shape{Top: []int{32}, Lower: []int{16, 16, 16}}, 20},
+		{scheme.Shape{Top: []int{28, 28}, Lower: []int{16, 16, 16}}, 4},
+		{scheme.Shape{Top: []int{24, 23, 23}, Lower: []int{16, 16, 16}}, 1},
+		{scheme.Shape{Top: []int{32}, Lower: []int{16, 16}}, 1},
+	} {
+		if got := scrubSteps(c.shape); got != c.want {
+			t.Errorf("%v: a slice every %d s, want %d", c.shape, got, c.want)
+		}
+	}
+}
