@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -75,6 +76,16 @@ func (r *run) create(flags []string) {
 	for _, p := range r.procs {
 		r.ownDisk(p)
 	}
+}
+
+func (r *run) operate(args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, *bin, append([]string{"--config", filepath.Join(r.dir, "reg/client.json")}, args...)...).CombinedOutput()
+	if err != nil {
+		fmt.Printf("    %v: %v %.200s\n", args, err, out)
+	}
+	return string(out), err
 }
 
 func (r *run) start(ps ...*proc) {

@@ -86,3 +86,10 @@ func (m *shardMap) shardOf(key []byte) (found client.Placement) {
 	}
 	return found
 }
+
+func (r *run) holders(s client.Placement) (ps []*proc) {
+	for _, url := range s.Holders {
+		ps = append(ps, r.nodes[slices.IndexFunc(r.nodes, func(p *proc) bool { return p.URL == url })])
+	}
+	return ps
+}
