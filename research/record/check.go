@@ -37,8 +37,8 @@ func (v *verdict) total() (n int) {
 	return n
 }
 
-// check judges a history. Epochs order everything, so it needs no search.
-func check(events []event) *verdict {
+// checkLog judges the history of one root log. Epochs order everything, so it needs no search.
+func checkLog(events []event) *verdict {
 	v := &verdict{found: map[string][]string{}, counts: map[string]int{}}
 	events = checkEchoes(events, v)
 	keys := map[string]*keyLog{}
@@ -312,6 +312,9 @@ func checkRoots(events []event, v *verdict) {
 		}
 	}
 	v.counts["roots"] = len(times)
+	if i := slices.IndexFunc(events, func(e event) bool { return e.Kind == "handover" }); i >= 0 {
+		newest = min(newest, events[i].Epoch) // Nobody can be asked for the lost roots.
+	}
 	finished := slices.ContainsFunc(events, func(e event) bool { return e.Kind == "copies" })
 	for epoch := uint64(2); finished && epoch <= newest; epoch++ {
 		if times[epoch] == 0 {

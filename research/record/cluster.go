@@ -215,6 +215,16 @@ func (r *run) unready() string {
 	return ""
 }
 
+func (r *run) keepCopies() {
+	t := r.now()
+	for _, p := range r.procs {
+		if *disks {
+			r.keepCopy(p)
+		}
+	}
+	r.add(event{Kind: "round", T0: t, Reason: "copy"})
+}
+
 // keepCopy copies a paused process's disk, and keeps the first copy and the newest.
 func (r *run) keepCopy(p *proc) {
 	to := filepath.Join(r.dir, fmt.Sprintf("copy-%s-%d", p.Name, min(len(p.copies), 1)))

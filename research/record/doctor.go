@@ -9,6 +9,10 @@ import (
 
 // doctor spoils a clean history in one way after another, and returns how many the checker missed.
 func doctor(clean []event) (missed int) {
+	if i := slices.IndexFunc(clean, func(e event) bool { return e.Kind == "handover" }); i >= 0 {
+		finished := slices.IndexFunc(clean, func(e event) bool { return e.Kind == "round" && e.Reason == "finish" })
+		return doctor(clean[:finished+1]) + doctorHandover(clean, handover{clean[i], clean[i].Epoch, clean[i].Floor})
+	}
 	// Only keys that no doubtful write touched, for which there is one right answer.
 	doubtful, last := map[string]bool{}, map[string]event{}
 	var scanned uint64
@@ -58,17 +62,7 @@ func doctor(clean []event) (missed int) {
 		return e.Kind == "write" && e.Txn != 0 && e.Outcome == "sealed" && e.Val != "" && e.Epoch < max(newest.Epoch/2, firstTxn+3)
 	}
 	versions := func(e *event) bool { return e.Kind == "history" && len(e.Records) > 3 }
-	before := check(clean)
-	var wg sync.WaitGroup
-	var mu sync.Mutex
-	room := make(chan struct{}, 4)
-	kind := func(k string) func(*event) bool { return func(e *event) bool { return e.Kind == k } }
-	for _, c := range []struct {
-		what, want string
-		pick       func(*event) bool
-		spoil      func(*event)
-		twin       bool // keep the original too
-	}{
+	return try(clean, []spoiling{
 		{"a record proven absent", "lost_write", read, func(e *event) { e.Val, e.Epoch, e.Asked = "", 1<<30, 0; e.Root = "" }, true},
 		{"an acknowledged write that no proof shows", "lost_write", final, func(e *event) { e.Val, e.Serial, e.Epoch = "ff", -1, e.Epoch+1 }, true},
 		{"a value that nobody wrote", "invented", read, func(e *event) { e.Val, e.Epoch, e.Asked, e.Root = "ee", 1<<30, 0, "" }, true},
@@ -120,7 +114,62 @@ func doctor(clean []event) (missed int) {
 		{"five requests for each read", "over_budget", read, func(e *event) { *e = event{Kind: "budget", Serial: 1000, Count: 5000, T1: 10} }, true},
 		{"objects that lack a record", "bad_objects", kind("objects"), func(e *event) { e.Count-- }, false},
 		{"one copy", "one_copy", kind("copies"), func(e *event) { e.Count = 1 }, false},
-	} {
+	})
+}
+
+// doctorHandover spoils what only a history with a hand-over has.
+func doctorHandover(clean []event, h handover) (missed int) {
+	listing := func(isWanted func(epoch uint64) bool) func(*event) bool {
+		return func(e *event) bool {
+			return e.Kind == "range" && e.Note == "" && isWanted(e.Epoch) && len(e.Records) > 3
+		}
+	}
+	first, later := listing(func(n uint64) bool { return n == h.first }), listing(func(n uint64) bool { return n > h.first })
+	var undone event
+	for _, e := range clean {
+		if e.Kind == "write" && e.Outcome == "sealed" && e.Val != "" && h.isLost(e.Epoch) {
+			undone = e
+		}
+	}
+	showUndone := func(epoch uint64) func(*event) {
+		return func(e *event) { *e = event{Kind: "read", Key: undone.Key, Val: undone.Val, Epoch: epoch, T1: e.T1} }
+	}
+	old := func(e *event) bool {
+		return e.Kind == "write" && e.Outcome == "unknown" && e.IDEpoch != 0 && e.IDEpoch < h.first
+	}
+	return try(clean, []spoiling{
+		{"a record that the recovery dropped", "two_answers", first, func(e *event) { e.Records = e.Records[1:] }, true},
+		{"a record that the new log forgets", "two_answers", later, func(e *event) { e.Records = e.Records[1:] }, true},
+		{"a lost write that is back", "invented", later, showUndone(h.first + 1<<20), true},
+		{"a lost epoch that is served", "lost_served", later, showUndone(h.base + 1), true},
+		{"a first root that is not the base's", "fork", func(e *event) bool { return e.Kind == "root" && e.Epoch == h.first }, func(e *event) { e.Root = "00" }, false},
+		{"an old write that lands in the new log", "old_write_applied", old, func(e *event) { e.Outcome, e.Epoch = "sealed", h.first+1 }, true},
+		{"a backup that claimed too much", "backup_short", kind("handover"), func(e *event) { e.Asked = e.Epoch + 1 }, false},
+		{"a client that is not told", "loss_untold", kind("loss"), func(e *event) { e.Kind = "" }, false},
+		{"a lost receipt with no mark", "loss_untold", func(e *event) bool { return e.Kind == "lost" && e.Outcome == "true" }, func(e *event) { e.Outcome = "false" }, false},
+		{"a watch that is not told", "loss_untold", func(e *event) bool { return e.Note == "watch" && e.Reason == "lost" }, func(e *event) { e.Reason = "" }, false},
+		{"a lost version in a history", "bad_history", func(e *event) bool { return e.Kind == "history" && e.Epoch > h.first && e.Seen == 0 }, func(e *event) {
+			e.Records = append(slices.Clone(e.Records), [2]string{fmt.Sprint(h.base + 1), "aa"})
+		}, true},
+	})
+}
+
+type spoiling struct {
+	what, want string
+	pick       func(*event) bool
+	spoil      func(*event)
+	twin       bool // keep the original too
+}
+
+func kind(k string) func(*event) bool { return func(e *event) bool { return e.Kind == k } }
+
+// try applies each spoiling to the last event that it picks, and counts those that bring no further violation of their kind.
+func try(clean []event, spoilings []spoiling) (missed int) {
+	before, end := check(clean), clean[len(clean)-1].T1+100
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	room := make(chan struct{}, 4)
+	for _, c := range spoilings {
 		room <- struct{}{}
 		wg.Go(func() {
 			defer func() { <-room }()

@@ -139,6 +139,11 @@ func (r *run) loseShard(rng *rand.Rand) string {
 	if !*disks || len(r.archives) == 0 {
 		return ""
 	}
+	if epoch := r.seen.Load(); len(r.pins) < 4 {
+		if _, err := r.operate("pin", fmt.Sprint(epoch)); err == nil {
+			r.pins = append(r.pins, epoch)
+		}
+	}
 	r.lull(2)
 	t, shard := r.now(), pick(rng, r.layout().Shards)
 	members := r.holders(shard)
@@ -166,6 +171,23 @@ func (r *run) loseShard(rng *rand.Rand) string {
 	}
 	r.add(event{Kind: "fault", T0: t, Reason: "lost-shard", Node: ips(members...)})
 	return fmt.Sprint("shard ", shard.Number, " ", ips(members...))
+}
+
+// pinsReturn requires that after such a loss some node proves each shard at each pin again.
+func (r *run) pinsReturn() {
+	end := time.Now().Add(*patience)
+	for _, epoch := range r.pins {
+		for _, s := range r.layout().Shards {
+			proves := func(p *proc) bool { return r.get(r.load, 3, inside(s.Shard), epoch, p.URL) != nil }
+			for !slices.ContainsFunc(r.nodes, proves) && sleep(r.load, time.Second) {
+				if time.Now().After(end) {
+					r.problem("pin_not_back", "no node proves shard %d at epoch %d", s.Number, epoch)
+					return
+				}
+			}
+			r.add(event{Kind: "op", Reason: "pin_back"})
+		}
+	}
 }
 
 func (r *run) damagedStart(rng *rand.Rand) string {
@@ -205,7 +227,9 @@ func (r *run) halfAnArchive() []fault {
 			pattern = "/objects/*/0/*/*/segments/*"
 		}
 		paths, _ := filepath.Glob(p.Data + pattern)
-		if len(paths) > 0 {
+		if p == r.archives[0] && r.bucket != nil {
+			r.bucket.loseSegment(rng, p.Name)
+		} else if len(paths) > 0 {
 			must(os.RemoveAll(pick(rng, paths)))
 		}
 		time.Sleep(d)
@@ -255,7 +279,7 @@ func (r *run) verifyObjects(last uint64) {
 		}
 		for _, epoch := range []uint64{r.archived, (r.archived + last) / 2, last - 1} {
 			wg.Go(func() {
-				out, ok := r.insist(20*time.Second, "verify-export", "--json", "--epoch", fmt.Sprint(epoch), p.Data+"/objects")
+				out, ok := r.insist(20*time.Second, "verify-export", "--json", "--epoch", fmt.Sprint(epoch), r.objectsOf(p))
 				var got, listed struct {
 					Records int
 					Root    string

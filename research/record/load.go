@@ -250,10 +250,25 @@ func (r *run) scan(ctx context.Context, c int, q verify.Question, asked uint64, 
 	return nil
 }
 
+// recordsAt returns what a watch of a prefix starts from.
+func (r *run) recordsAt(prefix string, epoch uint64) map[string]string {
+	held := map[string]string{}
+	for segment, err := range r.clients[3].Range(r.load, verify.Prefix([]byte(prefix)), client.AtEpoch(epoch)) {
+		if err != nil {
+			r.problem("unproven", "%q at epoch %d, where a watch starts: %v", prefix, epoch, err)
+			break
+		}
+		for _, record := range segment.Records {
+			held[keyName(record.Key)] = valueName(record.Value)
+		}
+	}
+	return held
+}
+
 // watch follows a prefix, and records all that it then holds as a range.
-func (r *run) watch(prefix string) {
-	c, q, held := r.clients[3], verify.Prefix([]byte(prefix)), map[string]string{}
-	w, err := c.Watch(r.load, client.WatchOptions{Prefix: []byte(prefix)}, client.AtEpoch(r.config.History[0].From))
+func (r *run) watch(prefix string, from uint64) {
+	c, q, held := r.clients[3], verify.Prefix([]byte(prefix)), r.recordsAt(prefix, from)
+	w, err := c.Watch(r.load, client.WatchOptions{Prefix: []byte(prefix)}, client.AtEpoch(from))
 	if err != nil {
 		r.problem("no_progress", "watch: %v", err)
 		return
@@ -275,6 +290,9 @@ func (r *run) watch(prefix string) {
 			}
 		}
 		e := event{Kind: "range", Note: "watch", Seen: u.Since, Key: prefix, End: keyName(q.End), Epoch: u.Signed.Epoch, Root: u.Signed.Root.String()}
+		if u.Lost {
+			e.Reason = "lost"
+		}
 		for _, k := range slices.Sorted(maps.Keys(held)) {
 			e.Records = append(e.Records, [2]string{k, held[k]})
 		}
@@ -415,7 +433,7 @@ func (r *run) drive(rate int, seed uint64, wg *sync.WaitGroup) {
 			node = r.nodes[rng.IntN(len(r.nodes))].URL
 		}
 		if len(r.archives) > 0 && rng.IntN(8) == 0 {
-			if asked = r.archived + rng.Uint64N(r.seen.Load()-r.archived+1); node != "" {
+			if asked = r.epochSince(rng, r.archived); node != "" {
 				node = pick(rng, r.archives).URL
 			}
 		}

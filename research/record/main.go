@@ -36,7 +36,9 @@ type run struct {
 	seen                  atomic.Uint64
 	serial                atomic.Int64
 	windowStart           atomic.Uint64
-	lulled                atomic.Bool // the load starts no write
+	lulled                atomic.Bool   // the load starts no write
+	base, archivedAnew    atomic.Uint64 // of a hand-over
+	bucket                *bucket
 	lastLayout            atomic.Pointer[shardMap]
 
 	loaders  sync.WaitGroup
@@ -67,7 +69,7 @@ var (
 	txnRate      = flag.Int("txns", 15, "transactions a second")
 	window       = flag.Int("window", 150, "the registry's --window")
 	memory       = flag.String("memory", "256MiB", "each process's --memory")
-	rounds       = flag.String("rounds", "calm,one,one,one,odd,odd,storm,storm,storm,split,two,roll,all,headless,amnesia,rewind,dark,partial,asleep,hot,late,lost,damaged,budget", "the kinds of round, which are shuffled")
+	rounds       = flag.String("rounds", "calm,one,one,one,odd,odd,storm,storm,storm,split,two,roll,all,headless,amnesia,rewind,dark,partial,asleep,hot,late,lost,damaged,budget,strides,lagging", "the kinds of round, which are shuffled")
 	disks        = flag.Bool("disks", false, "also wipe disks, and put back old ones")
 	reshaping    = flag.Bool("reshape", true, "drain nodes, make shards split, and pin epochs")
 	longest      = flag.Float64("longest", 16, "the longest single fault, in seconds")
@@ -79,6 +81,10 @@ var (
 	rate         = flag.Int("rate", 150, "writes a second")
 	values       = flag.Int("value-bytes", 300, "mean size of a value")
 	only         = flag.String("faults", "", "a regular expression for the names of the faults (default all)")
+	inBucket     = flag.Bool("bucket", false, "keep the archives' objects in SeaweedFS, which fails too")
+	handingOver  = flag.Bool("handover", false, "at the end, lose every disk and recover the registry from the objects")
+	roundsAfter  = flag.String("rounds-after", "calm,storm", "the rounds that follow a hand-over")
+	manual       = flag.String("manual", "", "a checkout, whose manual must still make each promise that is checked")
 	saved        = flag.String("check", "", "only check this history")
 	spoil        = flag.Bool("doctor", false, "also spoil the history in many ways, each of which the checker must catch")
 )
@@ -123,6 +129,9 @@ func main() {
 	for kind, found := range v.found {
 		v.counts["BROKEN_"+kind] = len(found)
 	}
+	if *manual != "" {
+		bad += withdrawn(*manual)
+	}
 	if *spoil {
 		bad += doctor(events)
 	}
@@ -163,6 +172,9 @@ func record() ([]event, error) {
 			sh("umount -l %s/reg/machines/* || true", r.dir)
 		}
 	}()
+	if *inBucket {
+		r.startBucket()
+	}
 	r.start(r.procs...)
 	if err := r.prepare(); err != nil {
 		return nil, err
@@ -170,10 +182,10 @@ func record() ([]event, error) {
 	r.config, err = client.LoadConfig(filepath.Join(r.dir, "reg/client.json"))
 	must(err)
 	// Client 2 makes one attempt, so every retry of its writes is the recorder's own. Client 3 only reads.
-	for _, writePatience := range []time.Duration{0, 0, -1, 0} {
+	for i, writePatience := range []time.Duration{0, 0, -1, 0} {
 		c, err := client.New(r.config, client.Options{WritePatience: writePatience, OnBadAnswer: func(url string, err error) {
 			r.problem("bad_proof", "%s: %v", url, err)
-		}})
+		}, OnLoss: func(l client.Loss) { r.add(event{Kind: "loss", Client: i, Epoch: l.Base, Seen: l.Seen}) }})
 		must(err)
 		defer c.Close()
 		r.clients = append(r.clients, c)
@@ -195,29 +207,30 @@ func record() ([]event, error) {
 	if r.writable(*patience) < 0 {
 		return nil, fmt.Errorf("the cluster takes no writes")
 	}
-	shards := len(r.layout().Shards)
+	if *handingOver {
+		if err := r.appointRecoveryKeys(); err != nil {
+			return nil, err
+		}
+	}
+	shards, kept := len(r.layout().Shards), r.config.History[0].From
 	r.loaders.Go(func() { r.drive(*rate, *seed, &r.loaders) })
-	r.loaders.Go(func() { r.watch("pkg/") })
-	r.loaders.Go(func() { r.watch("log/") })
+	r.loaders.Go(func() { r.watch("pkg/", kept) })
+	r.loaders.Go(func() { r.watch("log/", kept) })
 	r.loaders.Go(r.follow)
 	r.loaders.Go(r.pour)
-	r.loaders.Go(func() { r.watch(keptPrefix) })
+	r.loaders.Go(func() { r.watch(keptPrefix, kept) })
 	r.loaders.Go(r.transact)
 	r.loaders.Go(r.queue)
 	r.loaders.Go(r.browse)
 	for n := range 12 {
 		r.loaders.Go(func() { r.echo(n) })
 	}
-	r.loaders.Go(func() { r.watch(queuePrefix) })
+	r.loaders.Go(func() { r.watch(queuePrefix, kept) })
 	r.loaders.Go(r.chronicle)
 	r.loaders.Go(r.statements)
 	r.loaders.Go(r.noteStalls)
 	sleep(r.load, 4*time.Second)
-	for _, p := range r.procs {
-		if *disks {
-			r.keepCopy(p)
-		}
-	}
+	r.keepCopies()
 	r.add(event{Kind: "round", Reason: "start"})
 	kinds := strings.Split(*rounds, ",")
 	end, ok := time.Now().Add(*duration), true
@@ -229,20 +242,23 @@ func record() ([]event, error) {
 			}
 		}
 	}
-	t := r.now()
-	endLoad()
-	if r.loaders.Wait(); ok {
-		r.load = interrupt
-		r.finish()
-	}
-	r.add(event{Kind: "round", T0: t, Reason: "finish"})
-	offline, err := r.config.Verifier()
-	must(err)
-	for _, receipt := range r.receipts {
-		if r.add(event{Kind: "op", Reason: "receipt"}); second(offline.CheckReceipt(receipt)) != nil {
-			r.problem("bad_receipt", "of %q", receipt.Key)
+	finish := func() {
+		t := r.now()
+		endLoad()
+		if r.loaders.Wait(); ok {
+			r.load, r.archived = interrupt, max(r.archived, r.archivedAnew.Load())
+			r.finish()
 		}
+		r.add(event{Kind: "round", T0: t, Reason: "finish"})
+		must(save(filepath.Join(r.dir, "history.jsonl"), r.snapshot()))
 	}
+	if finish(); ok && *handingOver {
+		r.load, endLoad = context.WithCancel(interrupt)
+		defer endLoad()
+		ok = r.handOver(rng)
+		finish()
+	}
+	r.checkReceipts()
 	r.notes["splits"] = len(r.layout().Shards) - shards
 	fmt.Println("notes:", spell(r.notes))
 	return r.snapshot(), save(filepath.Join(r.dir, "history.jsonl"), r.snapshot())
@@ -300,7 +316,7 @@ func (r *run) finish() {
 		}
 		return out, nil
 	})
-	for n := range latest.Checkpoint.Size {
+	for n := uint64(0); n < latest.Checkpoint.Size; n = r.nextEpoch(n) {
 		var header *verify.SignedRoot
 		for _, p := range r.nodes {
 			if s := r.root(r.load, 1, client.AtEpoch(n), client.FromNode(p.URL)); s != nil {
@@ -310,9 +326,14 @@ func (r *run) finish() {
 		if header == nil {
 			r.problem("gap", "no node has the root of epoch %d", n)
 			return
+		} else if r.base.Load() != 0 {
+			continue // The clients have checked the new log against the old one's roots.
 		}
 		more, _ := tlog.StoredHashes(int64(n), header.Leaf(), stored)
 		hashes = append(hashes, more...)
+	}
+	if r.base.Load() != 0 {
+		return
 	}
 	if sum, _ := tlog.TreeHash(int64(latest.Checkpoint.Size), stored); sum != latest.Checkpoint.Hash {
 		r.problem("fork", "the roots do not hash to the checkpoint of size %d", latest.Checkpoint.Size)

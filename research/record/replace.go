@@ -199,14 +199,7 @@ func (r *run) replace(rng *rand.Rand) (did string) {
 			}
 			if _, ok = r.insist(50*time.Second, "remove", p.Name); ok {
 				kill(p)
-				flags := []string{"--archive"}
-				if lo, _ := r.rangeOf(p); lo != nil {
-					flags = append(flags, "--start", string(lo))
-				}
-				if _, hi := r.rangeOf(p); hi != nil {
-					flags = append(flags, "--end", string(hi))
-				}
-				r.rejoin(p, flags...)
+				r.rejoin(p, r.archiveFlags(p)...)
 			}
 		case "sealer":
 			if wg.Wait(); r.whole("before a sealer is replaced") {

@@ -32,7 +32,7 @@ import (
 //	partial: everything stops, and one node and one sealer stay away. Roots must resume.
 //	all:   everything is killed, up to three times.
 //
-// features.go, replace.go and handover.go have the other kinds.
+// features.go, slow.go and replace.go have the other kinds.
 func (r *run) round(rng *rand.Rand, kind string) bool {
 	began := r.now()
 	var mu sync.Mutex
@@ -56,6 +56,11 @@ func (r *run) round(rng *rand.Rand, kind string) bool {
 			return r.apply(rng, append(r.plain(), r.odd()...), pick(rng, r.archives), between(rng, 1, 12))
 		})
 	}
+	if r.bucket != nil && !slices.Contains([]string{"calm", "lost", "budget"}, kind) {
+		lane(func(rng *rand.Rand) string {
+			return r.apply(rng, r.bucket.faults(), &proc{Name: "bucket"}, between(rng, 1, 12))
+		})
+	}
 	switch kind {
 	case "asleep":
 		did = append(did, r.asleep(rng))
@@ -75,6 +80,10 @@ func (r *run) round(rng *rand.Rand, kind string) bool {
 		did = append(did, r.held(rng))
 	case "replace":
 		did = append(did, r.replace(rng))
+	case "strides":
+		did = append(did, r.strides(rng))
+	case "lagging":
+		did = append(did, r.lagging(rng))
 	case "rewind":
 		did = append(did, r.rewind(rng))
 	case "dark", "partial":
@@ -191,6 +200,9 @@ func (r *run) round(rng *rand.Rand, kind string) bool {
 	ok := r.whole(fmt.Sprint(kind, did))
 	whole := r.now() - ended
 	r.add(event{Kind: "round", T0: began, Reason: kind, Note: strings.Join(did, " "), Millis: int64(writable * 1000)})
+	if kind == "lost" && ok {
+		r.pinsReturn()
+	}
 	refused := r.sweep(rng)
 	fmt.Printf("%s %4.0f s %-5s writable=%.1f whole=%.1f shards=%d epoch=%d unproven=%d  %s\n", r.history.start.Add(time.Duration(began*1e9)).Format("15:04:05"), began, kind, writable, whole, len(r.layout().Shards), r.seen.Load(), refused, strings.Join(did, " "))
 	if *disks && ok {

@@ -44,6 +44,8 @@ func checkService(events []event, v *verdict) {
 			if dated[e.Epoch] = float64(e.Millis-start) / 1000; dated[e.Epoch] > e.T1+0.5 {
 				v.fail("misdated", "epoch %d is dated %.1f s, and was seen at %.1f s", e.Epoch, dated[e.Epoch], e.T1)
 			}
+		case e.Kind == "handover":
+			lostShards = append(lostShards, e) // All ids of the old log have passed.
 		case e.Kind == "fault" && e.Reason == "lost-shard":
 			lostShards, lostDisks = append(lostShards, e), append(lostDisks, e)
 		case e.Kind == "fault" && (e.Reason == "wipe" || e.Reason == "damage" || e.Reason == "old-disk") && strings.HasPrefix(e.Node, "node"):
@@ -144,7 +146,7 @@ func checkService(events []event, v *verdict) {
 				if lost == 0 {
 					v.fail("window_one_copy", "%s", text)
 				}
-			} else if e.Outcome == "archived" && since(lostShards, dated[e.Asked], e.T1) > 0 {
+			} else if e.Outcome == "archived" && e.Reason != "pin" && since(lostShards, dated[e.Asked], e.T1) > 0 {
 				v.counts["past_only_in_archives"]++ // All three disks were lost, and a client still got its proof.
 			} else if e.Client == overHTTP && e.Reason != "held" && class != "calm" {
 				continue // A redirect may lead to a node that is down.

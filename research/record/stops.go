@@ -21,15 +21,7 @@ func (r *run) prepare() (err error) {
 		time.Sleep(time.Second)
 	}
 	for _, p := range r.archives {
-		args := []string{"invite", p.IP, "--archive", "--port", fmt.Sprint(*port)}
-		lo, hi := r.rangeOf(p)
-		if lo != nil {
-			args = append(args, "--start", string(lo))
-		}
-		if hi != nil {
-			args = append(args, "--end", string(hi))
-		}
-		if out, err = r.operate(args...); err != nil {
+		if out, err = r.operate(append([]string{"invite", p.IP, "--port", fmt.Sprint(*port)}, r.archiveFlags(p)...)...); err != nil {
 			return err
 		}
 		invitation := slices.MaxFunc(strings.Fields(out), func(a, b string) int { return len(a) - len(b) })

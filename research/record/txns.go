@@ -134,7 +134,7 @@ func (r *run) versions(rng *rand.Rand, key []byte, how int) {
 	c, from := rng.IntN(3), r.config.History[0].From
 	e := event{Kind: "history", Client: c, Key: keyName(key), T0: r.now(), Floor: r.floor(c, keyName(key), 0)}
 	if how > 0 {
-		e.Seen = from + rng.Uint64N(r.seen.Load()-from+1)
+		e.Seen = r.epochSince(rng, from)
 	}
 	if how == 2 {
 		v, err := r.clients[c].GetAsOf(r.load, key, e.Seen)
@@ -224,7 +224,7 @@ func (r *run) deleteRange(key func(int) []byte, lo, hi int) error {
 // chronicle lists the whole registry at every epoch, so that the checker knows each state exactly.
 func (r *run) chronicle() {
 	room := make(chan struct{}, 3)
-	for epoch := r.seen.Load(); r.load.Err() == nil; epoch++ {
+	for epoch := r.seen.Load(); r.load.Err() == nil; epoch = r.nextEpoch(epoch) {
 		for epoch > r.seen.Load() && r.load.Err() == nil {
 			sleep(r.load, 200*time.Millisecond)
 		}
