@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -95,6 +96,25 @@ func TestOnlyAFullStopLosesTheTimers(t *testing.T) {
 	if got := stepsOf(t, w.leader()); len(got) != 1 || got[0].Timed || got[0].By() < time.Minute {
 		t.Errorf("after a full stop: got the steps %+v", got)
 	}
+}
+
+func TestKnownOneSealersFastTimerIsNoStepOfTheClocks(t *testing.T) {
+	w := agreeing(t)
+	survivor := w.followers()[0]
+	others := slices.DeleteFunc(slices.Clone(w.sealers), func(p *process) bool { return p == survivor })
+	survivor.kill()
+	survivor.DriftPercent = 10
+	survivor.start()
+	w.seals(5)
+	killAll(others...)
+	w.run(time.Minute)
+	startAll(others...)
+	w.seals(3)
+	var shown error
+	if got := stepsOf(t, w.leader()); slices.ContainsFunc(got, func(s verify.ClockStep) bool { return s.Timed }) {
+		shown = fmt.Errorf("most clocks and timers are right, and the steps are %+v", got)
+	}
+	known.Bug(t, "fast-timer-lists-a-false-step", shown)
 }
 
 func TestAStepOfTheClocksIsListedOnceAtItsSize(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -177,7 +178,7 @@ var asksOperator = regexp.MustCompile(
 	`^(?:1 more of the keepers (node-\d+)|the operator's word that no sealer has a newer disk), since the marks of (\S+) are gone$`)
 
 // answersForBlankKeepers does what the manual says, and reports true, if a sealer has cause to ask the operator. Each node whose marks
-// it calls gone must have none, because it went back or has never had one. The sealers cannot tell those two apart.
+// it calls gone must have none, because it went back or has never had one. The sealers cannot tell those two apart, which is a known bug.
 func (s storm) answersForBlankKeepers(w *world) bool {
 	nodesIn := func(names string) []*member {
 		return slices.DeleteFunc(slices.Clone(w.nodes()), func(m *member) bool { return !slices.Contains(strings.Split(names, ","), m.name.String()) })
@@ -205,16 +206,35 @@ func (s storm) answersForBlankKeepers(w *world) bool {
 	return false
 }
 
+func (s storm) blowOver(t *testing.T, seed uint64) *world {
+	w := s.blow(t, seed)
+	w.World.Run(6 * time.Second) // Late surveys of dead boots may still end a sealer as a twin.
+	for _, m := range w.sealers()[:s.sealers-s.deadSealers] {
+		m.Start()
+	}
+	return w
+}
+
+// Only the first node ever loses its disk, so the operator should be asked about no other. About one seed in thirty shows it.
+func TestKnownNoOperatorIsAskedAboutAKeeperThatLostNothing(t *testing.T) {
+	t.Parallel()
+	var shown error
+	for seed := uint64(0); seed < 1000 && shown == nil; seed++ {
+		if w := storms["one sealer, and a node goes back"].blowOver(t, seed); !w.applies(10, 10*time.Second) {
+			if match := asksOperator.FindStringSubmatch(w.reasons()[0]); match != nil && !strings.Contains(match[2], "node-1") {
+				shown = fmt.Errorf("with seed %d, the sealer waits for %s", seed, match[0])
+			}
+		}
+	}
+	known.Bug(t, "unmarked-keeper-needs-the-operator", shown)
+}
+
 func TestNoStormForksTheLog(t *testing.T) {
 	for name, s := range storms {
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				w := s.blow(t, seed)
-				w.World.Run(6 * time.Second) // Late surveys of dead boots may still end a sealer as a twin.
-				for _, m := range w.sealers()[:s.sealers-s.deadSealers] {
-					m.Start()
-				}
+				w := s.blowOver(t, seed)
 				resumed := w.applies(10, 10*time.Second) || s.answersForBlankKeepers(w) && w.applies(10, 10*time.Second)
 				if w.forked != nil {
 					t.Fatal(w.forked)

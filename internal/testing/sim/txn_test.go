@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -313,6 +314,18 @@ func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
 			}
 		})
 	}
+}
+
+// These have 16 slots, which are too few to give each favoured part a page.
+func TestKnownPlainWritesDelayNoOtherTransactionInShardsOfFewSlots(t *testing.T) {
+	t.Parallel()
+	var shown error
+	for seed := uint64(1); seed <= 200 && shown == nil; seed++ {
+		if slowest := slices.Max(waitsOfUntouchedTransactions(t, seed, apart)); slowest > 2 {
+			shown = fmt.Errorf("with seed %d, a transaction of new keys took %d epochs", seed, slowest)
+		}
+	}
+	known.Bug(t, "few-slots-slow-other-transactions", shown)
 }
 
 // waitsOfUntouchedTransactions returns the epochs that each took, ascending. Without the plain writes, none takes more than two.
