@@ -158,6 +158,7 @@ func checkLog(events []event) *verdict {
 		l.check(key, v)
 	}
 	checkTxns(events, writes, keys, v)
+	checkStrides(events, v)
 	checkRoots(events, v)
 	checkService(events, v)
 	checkStatements(events, v)

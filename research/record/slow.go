@@ -52,3 +52,24 @@ func (r *run) lagging(rng *rand.Rand) string {
 	r.add(event{Kind: "fault", T0: t, Reason: "starved", Node: slow.Name})
 	return slow.Name + " " + did
 }
+
+// checkStrides requires that some of the transactions land which begin on slow disks, before anything else fails.
+func checkStrides(events []event, v *verdict) {
+	for _, f := range events {
+		if f.Kind != "fault" || f.Reason != "slow-disks" {
+			continue
+		}
+		begun, landed := map[int64]bool{}, map[int64]bool{}
+		for _, e := range events {
+			if e.Txn != 0 && e.T0 > f.T0+2 && e.T0 < f.T0+10 {
+				if begun[e.Txn] = true; e.Epoch != 0 && e.T1 < f.T1 {
+					landed[e.Txn] = true
+				}
+			}
+		}
+		v.counts["slow_disks_txns_begun"] += len(begun)
+		if v.counts["slow_disks_txns_landed"] += len(landed); len(begun) > 0 && len(landed) == 0 {
+			v.fail("txns_starved", "%.0f s: none of %d transactions landed", f.T0, len(begun))
+		}
+	}
+}
