@@ -122,14 +122,15 @@ func TestKnownAnUpgradeAfterSplitsNeedsLittleRoom(t *testing.T) {
 	if shown != nil && !errors.Is(shown, store.ErrDiskFull) {
 		t.Fatal(shown)
 	}
-	leastBytes := int64(0)
-	for ; check(leastBytes) != nil; leastBytes += 1 << 20 {
+	// That is room for the records of most such stores, and one ran out with it.
+	if err := check(32 << 20); !errors.Is(err, store.ErrDiskFull) {
+		t.Errorf("got %v, want a conversion that may not fit to be refused", err)
 	}
 	if !maps.Equal(Files(t, data), before) {
 		t.Error("a refusal has changed the folder")
 	}
 	options := store.Options{Params: key.Params(), PageRecords: p.Settings.PageRecords, MemoryBytes: 32 << 20, Log: log}
 	Check(t, upgrade.Run(t.Context(), vfs.Default, data, filepath.Join(data, node.StoreDir), options))
-	t.Logf("%d bytes became %d, and it begins with %d free", oldBytes, bytesUnder(t, filepath.Join(data, node.StoreDir)), leastBytes)
+	t.Logf("%d bytes became %d", oldBytes, bytesUnder(t, filepath.Join(data, node.StoreDir)))
 	known.Bug(t, "upgrade-after-splits-needs-more-room", shown)
 }
