@@ -58,7 +58,7 @@ type Options struct {
 	// MaxPendingBytes bounds the memory of writes under way.
 	MaxPendingBytes int64
 	// MaxConnections bounds the connections that are kept for later requests. Beyond it, each new one closes
-	// one that is idle. The default is 20,000, or three quarters of the process's limit on open files.
+	// one that is idle. The default is 20,000, or what leaves a quarter of the process's open files, up to 1,536, for other uses.
 	MaxConnections int
 	// UnbatchedReads gives each read a request of its own, however many wait.
 	UnbatchedReads bool

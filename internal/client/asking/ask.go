@@ -164,7 +164,24 @@ func (s *asking[T]) begin(ctx context.Context) time.Duration {
 	if s.beginRound(); !s.askNext(ctx) {
 		return s.pause()
 	}
+	s.race(ctx)
 	return s.delay()
+}
+
+// race asks a second holder at once, if the first is on a slow machine. A hedge would leave late, and would then need a connection.
+// The first is asked too, which shows when its machine has recovered.
+func (s *asking[T]) race(ctx context.Context) {
+	rest := s.queue[s.next:]
+	if s.Pace != s.asker.KeyPace || len(rest) == 0 {
+		return
+	}
+	if len(rest) > 1 && rest[0].OnSlowerMachine(rest[1]) && !rest[1].Shunned() {
+		rest[0], rest[1] = rest[1], rest[0]
+	}
+	if s.waiting[0].to.OnSlowerMachine(rest[0]) && !rest[0].Shunned() {
+		s.askNext(ctx)
+		s.starved = false // It can do without.
+	}
 }
 
 // orAfterStop returns err, unless the ask ran out of time while this process was stopped. It then gets that time back, once.

@@ -41,7 +41,7 @@ func (a Ask[T]) Launch(ctx context.Context, k *Asker, permit Permit, quick func(
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	k.Retries.Offer(1, u.began+a.Spent)
-	if wait := u.begin(ctx); len(u.waiting) > 0 {
+	if wait := u.begin(ctx); len(u.waiting) == 1 {
 		u.timer = time.AfterFunc(wait, u.onTimer)
 	} else {
 		u.attend(wait)

@@ -39,9 +39,10 @@ type Directory struct {
 	// Pool bounds the client's connections. It may be replaced before the first node is made.
 	Pool *dial.Pool
 
-	mu    sync.Mutex
-	nodes map[string]*Node
-	sites map[string]*site
+	mu       sync.Mutex
+	nodes    map[string]*Node
+	machines map[string]*machine // by host name
+	sites    map[string]*site
 
 	surveys   atomic.Int32 // under way
 	recheckAt atomic.Int64
@@ -92,7 +93,7 @@ func (d *Directory) Node(address string) (*Node, error) {
 		return nil, fmt.Errorf("%.100q is not a node's URL, such as http://host:port", address)
 	}
 	if d.nodes == nil || len(d.nodes) >= MaxKnownNodes {
-		d.nodes = map[string]*Node{}
+		d.nodes, d.machines = map[string]*Node{}, map[string]*machine{}
 	}
 	n := &Node{URL: address, hostname: u.Hostname(), directory: d, host: http1.NewHost(d.lifetime, u, http1.Limits{
 		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: DialTimeout, IdleTimeout: IdleConnTimeout,
@@ -104,7 +105,11 @@ func (d *Directory) Node(address string) (*Node, error) {
 		}
 		return d.reach.Check(ctx, ip)
 	}
-	d.nodes[address] = n
+	if n.machine = d.machines[n.hostname]; n.machine == nil {
+		n.machine = new(machine)
+	}
+	n.machine.nodes.Add(1)
+	d.nodes[address], d.machines[n.hostname] = n, n.machine
 	d.scout.Expect(d.lifetime, n.hostname)
 	return n, nil
 }

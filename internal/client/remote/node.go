@@ -45,6 +45,7 @@ type Node struct {
 	front     *front // nil unless it stands for Config.Front
 	way       distance
 	stalls    stalls
+	machine   *machine // nil unless it is a directory's
 
 	heardAt      atomic.Int64        // when it last replied to anything
 	awayAt       atomic.Int64        // when it last left a request without a reply

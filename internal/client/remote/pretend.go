@@ -30,3 +30,10 @@ func (n *Node) PretendReplies(count int, silence time.Duration) {
 		n.stalls.note(silence, time.Duration(n.stalls.notedAt.Load())+100*time.Millisecond)
 	}
 }
+
+// PretendLatency makes so many reads of n's machine seem to have taken that long.
+func (n *Node) PretendLatency(count int, took time.Duration) {
+	for range count {
+		n.machine.note(took)
+	}
+}

@@ -330,6 +330,7 @@ func (b *Batcher) sendReads(n *Node, q *readQueue, batch []KeyRead) {
 		at := Now()
 		if q.end(); q == &n.latestReads {
 			n.stalls.note(at-began-n.RoundTrip(), at)
+			n.machine.note(at - began)
 		}
 		q.observe(at-began, requests)
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// maxKept leaves a client connections for reads and for writes to each primary of 8,192 shards, and some to their backups.
 	maxKept = 20_000
+	// A quarter of the process's files is left for all else, but no more than spareFiles.
+	spareFiles = 1536
 	// To find room, the pool looks at up to maxLooks connections, and closes the longest idle of the first idleSample.
 	maxLooks, idleSample = 64, 4
 )
@@ -35,10 +37,12 @@ type Pool struct {
 	places map[Kept]int
 }
 
-// NewPool returns a pool for so many connections, or if that is zero, for maxKept or three quarters of the process's files.
+// NewPool returns a pool for so many connections, or if that is zero, for maxKept or as many as leave the process enough files.
 func NewPool(most int) *Pool {
-	return &Pool{most: cmp.Or(most, min(fileLimit()/4*3, maxKept)), places: map[Kept]int{}}
+	return &Pool{most: cmp.Or(most, keptOf(fileLimit())), places: map[Kept]int{}}
 }
+
+func keptOf(files int) int { return min(files-min(files/4, spareFiles), maxKept) }
 
 // Add counts a new connection until Remove is called, and closes idle ones to make room for it.
 func (p *Pool) Add(c Kept) {

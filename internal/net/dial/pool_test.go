@@ -73,3 +73,12 @@ func TestAFullPoolSparesItsWritesMostHandshakes(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestTwentyThousandFilesHoldReadsAndWritesToEveryPrimary(t *testing.T) {
+	if got, want := keptOf(20_000), 2*8192; got < want {
+		t.Errorf("it keeps %d connections, want %d or more", got, want)
+	}
+	if got := keptOf(1024); got != 768 {
+		t.Errorf("of 1,024 files it keeps %d, want three quarters", got)
+	}
+}
