@@ -332,7 +332,9 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 			return nil
 		})
 	if shared {
-		a.Spares = func(n *remote.Node, kept time.Duration) bool { return c.router.Table().Find(q.Key).Spares(q.Key, n, kept) }
+		a.Spares = func(n *remote.Node, kept time.Duration) bool {
+			return c.router.Table().Find(q.Key).Spares(q.Key, n, kept)
+		}
 	}
 	switch a.FirstIsCheapest = !shared; {
 	case r.epoch.Set:

@@ -65,6 +65,11 @@ type Node struct {
 	latestReads, namedReads readQueue
 }
 
+// SharesHostWith reports whether the two are known to be on one machine.
+func (n *Node) SharesHostWith(other *Node) bool {
+	return n.hostname != "" && n.hostname == other.hostname
+}
+
 // Shunned reports whether the node is to be asked last.
 func (n *Node) Shunned() bool { return n.shunnedAt(Now()) }
 

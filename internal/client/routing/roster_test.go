@@ -385,6 +385,25 @@ func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {
 	})
 }
 
+func TestALaggingPrimaryShedsNothingToABackupOnItsOwnMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		d, members := remote.NewDirectory(t.Context(), 0, ""), []*remote.Node(nil)
+		for _, url := range []string{"http://127.0.0.1:1", "http://127.0.0.1:2", "http://127.0.0.2:1"} {
+			n, err := d.Node(url)
+			if err != nil {
+				t.Fatal(err)
+			}
+			members = append(members, n)
+		}
+		members[0].PretendBacklog(longQueue, 0)
+		var s shares
+		if s.follow(members, remote.Now(), patientRosters); s != (shares{0, 1}) {
+			t.Errorf("the backups on its machine and on another took %v strips, want 0 and 1", s)
+		}
+	})
+}
+
 func TestReadsAvoidAStalledHolderOnlyAmongManyCaches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - remote.Now())

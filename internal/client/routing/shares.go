@@ -21,7 +21,8 @@ const (
 
 // shares has how many strips each backup of a hot shard has taken from the primary: the first from the
 // lowest keys on, and the second from the highest. A backup has no page ready until it is asked for
-// it, so it takes a strip at a time, and only while it keeps up and the primary does not.
+// it, so it takes a strip at a time, and only while it keeps up and the primary does not. One on the primary's
+// machine takes none. It would add no core, and its openings and pages would keep all three short of time for good.
 type shares [2]int
 
 // follow moves a strip to or from each backup. The first of members is the primary, or stands in for it.
@@ -38,7 +39,7 @@ func (s *shares) follow(members []*remote.Node, at time.Duration, lagged int) (n
 	}
 	for i := range s {
 		switch {
-		case i+1 >= len(members):
+		case i+1 >= len(members), members[i+1].SharesHostWith(members[0]):
 			s[i] = 0
 		case lags(members[i+1], members[0]):
 			s[i] = max(s[i]-1, 0)
