@@ -59,6 +59,8 @@ With writes alone, in overload, two clusters ran at once on a core each. They se
 **The price.** Between about 80% of the peak and the peak, the slowest writes take up to 0.7 s longer. They have less slack too: a shard that was left and then misses its seal breaks the limit.
 In the model, with notices that take 0.3 s, an overloaded node answers within 3.4 s where it took 3.0.
 
+Six nodes on three cores, which they used by about a third, lost one of their number, or had one stopped for 80 ms in every 100 (`scripts/beside.sh`). In three pairs of runs the slowest write took 2.0 to 2.1 s, with the change and without. Faults near the peak were not tried.
+
 **A fault on the way.** From a notice until its epoch was readable, the writes that had just been sealed counted as unfinished. A round that began then saw a backlog of a whole second, and closed shards early. They are now counted out at once.
 
 ## Smaller changes

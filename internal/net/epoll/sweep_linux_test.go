@@ -159,3 +159,14 @@ func TestSweptSocketsLoseNoByteAndSeeTheEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestSweepsOutlastTheLullBetweenTwoRounds(t *testing.T) {
+	var s Sweeper
+	w := &sweep{}
+	for i, messages := range []int{crowdMessages, 0, 0, crowdMessages, 0, 0, 0} {
+		s.messages, s.since = messages, time.Now().Add(-crowdTime)
+		if got, want := s.look(w, nil), i < 6; got != want {
+			t.Fatalf("after period %d, sweeps go on: %v, want %v", i, got, want)
+		}
+	}
+}
