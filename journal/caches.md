@@ -1,6 +1,6 @@
 # Caches of proven pages
 
-These replace [mirrors](mirrors.md). Commit `8a6c371e` still has those, and [docs/caches.md](../docs/caches.md) says what users see. [Feeding them from busy members](feeding-caches.md) came later, and changed how they ask and how clients divide the keys.
+These replace [mirrors](mirrors.md). Commit `8a6c371e` still has those, and [docs/caches.md](../docs/caches.md) says what users see. [Feeding them from busy members](feeding-caches.md) came later, and changed how they ask and how clients divide the keys. [The first seconds of a hot shard](turning-hot.md) came last.
 
 ## The problem
 

@@ -20,3 +20,73 @@ The other shards' late writes, 1.4% for 20 s, are about the members' share of al
 
 **Why no smaller run showed it.** A read stayed in its cache's queue, unhedged, only if 96 were waiting there. With 17 caches that held. With 100 each queue had about 14, so every read was
 hedged to a neighbour that was as late, and then to a member. A member that answered had the client shun the cache, which moved its keys.
+
+## What changed
+
+| Change | Why | By itself |
+|---|---|---|
+| An overrun goes by the hot reads' share of the node's time, and is looked for every 80 ms for a second | The count of reads could not reach that of the writes | Not measured: one machine's nodes have few writes |
+| It needs 128 reads, and 2,048 on a node that has just started | After a power cut, backlogs gave 22 ordinary shards 120 caches each | Only in tests. With 256, members at 10% of a core got their caches after 0.7 s, and not 0.25 |
+| A read leaves its cache only for one that keeps up. A member gets it after 0.8 s, or 2.5 s at the start, and two at a time. A cache whose page is on its way names no member | The cause above | With 17 caches and members at 10%, the members' proofs fell from 996 to 697 and the lost reads from 26,500 to 19,200. So few caches hardly have the fault |
+| Members send pages in key order, clients give each 64th of the keys its own turns, and caches fetch at once the stretches that the primary's readers were all over | In turns, every cache was ready only at the end. Reads that waited for one took all of a client's 2,048 turns | Together, at 14%: 9,000 of 10,000 reads a second were served after 1.5 s, and none was lost. The old program served next to none then, and lost 11,400. Both kept the limit only after 6.5 s |
+| Reads at named epochs share the adaptive window, and leave a member's queue. A member refers a read to its key's owner | Each stall opened 96 connections to each cache | Ten epochs at 25%: in time after 2.5 s, against 11.5 s and never. The machine was busier in those two |
+| The members' strain and the start's backlog bring no more caches. A machine counts for the square of its spare share | A second wave, from 47 to 77, moved every key and had the shard sent again | It came in two of three runs before, and in none of eight after |
+| A primary keeps its strips while they are even | Each page split moved the fences. At the full size 3% of the reads were late at the moment when the caches asked again | Only in a test |
+| The gate shrinks hot reads' share as the jobs' lag grows from 0.25 to 0.5 s | It charges a cached read 60 us of 180 to 320. The lag shows the rest, so the cost need not be known | Only in tests |
+
+**Not taken.** All 128 caches at once would end second waves too, but a quiet registry would then shed most after 20 s, which is a wave as well. Without homes the pages would take one hop, but each member would shake hands with
+128 nodes, which costs as much as its third of the copy. Fetching keys first and values on demand turns one sequential copy into 25,000 random reads a second. Charging each read a measured price needs the tunnel's time, which no process sees.
+
+## On one machine
+
+The runs are those of `scripts/turning-hot.sh` with `MEMBER_PERCENT`, but on a preloaded registry that is restarted for each, and whose members' files have left the kernel's cache.
+The figures above are single runs on four shared cores with IFMA, 17 caches and at most 10,000 reads a second.
+
+These had 32 cores without IFMA: 80 nodes, members at 30%, five clients with 50,000 reads a second, and 10,000 other writes. Old and new ran in turns for 8 s. The new had the first four changes and the gate's.
+
+| | At most 1% late for a second, after | Reads lost | The members' proofs | Other shards' late acknowledgements, worst 2 s |
+|---|--:|--:|--:|--:|
+| Before | 5 s, 3 s, never | 82,000; 174,000; 161,000 | 2,900; 4,200; 4,100 | 1.3, 0.02, 4.0% |
+| After | **2, 4 and 3 s** | 35,000; 46,000; 62,000 | 1,400; 760; 940 | 0, 0, 0% |
+
+The old program's second run collapsed after its second wave. The new one's first had a third of its reads late for 2 s in its own, and the second's is within its 4 s. Reads are lost because all five clients are one `bench`, which has at most 20,000 under way.
+
+All the changes then ran on a machine that lost a fifth to a third of its time to its host. Of five starts at 50,000, two kept the limit after 3 s, and one with keys by Zipf stayed about 7% late. Of the other two, one was in time after 4.5 s and then stalled again, and one stayed late.
+Their primary used all its share. 150,000 reads a second, ten epochs and 200 clients did not recover there. **The aim of 2 s at 150,000 is not shown.**
+
+**The floor.** A MB costs a member about 4 ms: 1.7 to read and frame it, 1.3 to encode and send it, and the rest for openings. So its third takes 0.13 s, or 0.5 s of a quarter core. The last cache was ready after 1.0 to 1.9 s of that.
+The difference is the shard's first writes on cold pages, the reads of the first 0.3 s, 16 handshakes and the scheduler. Sending the disk's blocks as they are would save at most a quarter.
+
+## A split
+
+Members at 25% made 44 to 77% of the reads late for 2 s. The primary spends about 0.4 CPU-seconds on the split itself, so the halves' first openings are a second late. Caches may answer from the epoch before, and mostly did not.
+
+| With | Late reads, worst half second | For | The members sent, MB |
+|---|--:|--:|--:|
+| Nothing | 77, 49% | 2 s | 121, 133 |
+| Keys stay with their former owners for 4 s, while the new fetch theirs. New homes ask the former homes | 66, 78% | 1.5 to 2 s | 109, 105 |
+| A read of a fresh write raises no other key's floor, and is not hedged early | 39, 51% | 1 to 1.5 s | 106, 106 |
+| A cache moves all its keys to a new epoch at once | 40, 41% | 1 s | 107, 104 |
+
+We had guessed that the moved keys were the trouble. It was the floors: a split's writes are acknowledged together, a few percent of the reads then need the new epoch, and their pages came first and took whole strips along. What is left we did not find.
+With 50,000 reads a second on the starved machine without IFMA, a split still made most reads late for 5 s.
+
+## One shard on six cores
+
+The slowest reads came in the 150 ms after each seal. [Opening ahead](hot-start.md#the-spike-at-each-seal) was meant to prevent that, and had two holes since seals come each second.
+It chose the slots that had had eight readers in the newest epoch, which might be 0.2 s old. And at 10,000 writes a second the seal takes the last of three batches, whose opening was skipped or unfinished.
+
+No guess of the cut can be right every time, so the primary now attests a batch only once its slots are open, or 0.3 s have passed. A batch with a date or with parts does not wait, and one that the round will follow is not opened.
+Waiting after the seal would have needed no guess either, but would hold up the node's other shards, and a backup could raise the readers' floors meanwhile.
+
+These ran in turns for 10 s, without IFMA, at 100,000 proofs and 10,000 writes a second.
+
+| | p99 in the first 2 s, ms | In the worst 2 s afterwards | Acknowledgement p99, s | The primary's CPU-s |
+|---|--:|--:|--:|--:|
+| Before | 32, 18, 15 | 37.5, 25.9, 25.2 | 1.6, 1.5, 1.5 | 36, 34, 33 |
+| After | 34, 22, 20 | **8.3, 7.5, 8.0** | 1.7, 1.7, 1.8 | 33, 33, 36 |
+
+The second of the new runs opened every batch. Readers then opened under 200 slots in most epochs, of 2,860. The two mends have no figures apart. The first 2 s still have the first openings and the client's new connections.
+
+Over ten epochs on the starved machine, two runs of three collapsed: the client moved keys to the backups, and a read then cost 64 us in place of 39. The third had 61 ms in its worst 2 s. A client now moves none to a backup on the primary's machine.
+On one shared core, after the primary was stopped for 0.35 s, reads were over 100 ms in 2 and 1 half seconds, against 4 and 4. Members on one machine that have cores of their own lose that relief. Ten epochs have not been run on six quiet cores since.

@@ -21,18 +21,7 @@ go_modules() {
 	return $status
 }
 
-known_bugs() {
-	echo "== known bugs"
-	go test -timeout 30m -v -run TestKnown ./internal/testing/e2e -known "${flags[@]}" | grep -v '^=== '
-}
-
-# The tests of known bugs need a fairly quiet machine, so they wait for the product's tests.
-product() {
-	local status=0
-	go_modules . || status=1
-	[ -z "${CI:-}" ] || known_bugs || status=1
-	return $status
-}
+product() { go_modules .; }
 
 other_modules() {
 	local modules

@@ -26,7 +26,10 @@ and one lock. At 100,000 proofs a second on six cores, nine runs now had a p99 o
 **At the full size it did not end.** [With 47 caches for each of three hot shards](../where-the-time-goes.md#after-them), 84% of 50,000 reads a second were refused for as long as they lasted.
 Caches and clients answered slowness with more work. [That is mended](../feeding-caches.md), and a failover no longer makes most reads late.
 
-**Test.** `TestTheFirstReadsOfNewCachesKeepTheirLimit` shows what is left every time. `TestSlowMembersGetNoMoreWorkThanQuickOnes` has the collapse, and `scripts/turning-hot.sh` reports the times.
+At [the full size](../where-the-time-goes.md#the-full-size-again), all reads were then served after 20 to 30 s, since they fell back on the members that had the copy to send. [That is mended too](../turning-hot.md):
+five clients' 50,000 reads a second keep their limit after 2 to 4 s, with members at 30% of a core.
 
-**What is left.** Reads wait until the members have sent one copy of the shard, which takes busy ones 2 to 6 s, and `bench` loses reads meanwhile. [A split, ten epochs and a crowd of small readers](../feeding-caches.md#what-stands-in-the-way) take longer.
-At [the full size](../where-the-time-goes.md#the-full-size-again), all reads were served after 20 to 30 s.
+Test: `TestTheFirstReadsOfACrowdGoToTheirKeysOwners` shows a part of what is left. `TestTheFirstReadsOfNewCachesKeepTheirLimit` and `TestSlowMembersGetNoMoreWorkThanQuickOnes` have what is fixed.
+
+**What is left.** A crowd. Each of its clients begins at a member, then reads at random until it has the strips, and opens three connections to each cache. 60 clients recovered in 4.5 s, and 100 or 200 did not in 10 s.
+They all ran in one process, on cores that they filled, so we do not know how much of that is the registry's. While the copy is sent, `bench` also drops the reads beyond 20,000 in one process.

@@ -8,8 +8,9 @@ A fourth run, under a profiler, refused a quarter of its reads and over 1% of it
 
 **Cause.** When the primary lags, clients move keys to the backups, which made the terms of 256 slots for each opening in an old epoch.
 [They now keep those](../hot-start.md#keeping-what-old-epochs-readers-make), and none of six runs with a stopped primary has refused anything since.
-It stays open because one of them, on nearly full cores, was slow for 6 s.
+Where the members share a machine, moving keys to the backups only added work, and could keep all three behind for good. [Clients no longer do that](../turning-hot.md#one-shard-on-six-cores).
 
-A shard that has [caches](../caches.md#where-it-stands) is as steady at ten epochs as at one, though it starts later, and [may not catch up if its members are very busy](../feeding-caches.md#what-stands-in-the-way). Members alone are not always: the test, whose three nodes leave none for a cache, still had 41 ms on a busy machine.
+**What is left.** Every state's openings come from the primary, which takes 25 ms with IFMA and 170 without. A reader of the latest epoch lets it skip states, and readers of ten do not.
+With a quarter of a core and IFMA, ten epochs kept their limit 2.5 s after the start. With 30% of a core, no IFMA and a host that took a third of the time, they had not after 12 s, though the backups had time to spare.
 
-**Test.** `TestKnownAHotShardIsSteadyOverEpochs`, which shows it only at times.
+Test: `TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary`

@@ -8,6 +8,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
 )
 
 // A slowLink takes its time over each byte, whoever sends it.
@@ -39,3 +42,5 @@ func TestAnImportCrossesAVerySlowUplink(t *testing.T) {
 		t.Fatalf("import: %v: %s", err, out)
 	}
 }
+
+func usualEpochs(o *devcluster.Options) { o.Spec.EpochInterval = registry.DefaultSpec().EpochInterval }

@@ -15,16 +15,7 @@ func Bug(t testing.TB, name string, shown error) {
 	t.Helper()
 	if shown == nil {
 		t.Errorf("the known bug %s did not show; if it is fixed, make this a plain test, and update docs/known-issues.md and journal/bugs/%[1]s.md", name)
-	}
-	BugAtTimes(t, name, shown)
-}
-
-// BugAtTimes is Bug for a test that depends on the machine's timing. It only reports.
-func BugAtTimes(t testing.TB, name string, shown error) {
-	t.Helper()
-	if shown != nil {
-		t.Logf("the known bug %s showed, as expected: %v", name, shown)
 	} else {
-		t.Logf("the known bug %s did not show this time", name)
+		t.Logf("the known bug %s showed, as expected: %v", name, shown)
 	}
 }

@@ -16,7 +16,7 @@ const root = "../../.."
 
 var (
 	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|limit|not reproduced)\nKind: .+\nFound by: .+\n`)
-	mark     = regexp.MustCompile(`(?:known\.Bug(?:AtTimes)?\(t, "|todo: "known bug )([a-z0-9-]+)"`)
+	mark     = regexp.MustCompile(`(?:known\.Bug\(t, "|todo: "known bug )([a-z0-9-]+)"`)
 	testLine = regexp.MustCompile(`(?m)^Test: .*`)
 	testName = regexp.MustCompile("`((?:Test|Fuzz)\\w+)`")
 	testFunc = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz)\w+)\(`)

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // referral returns the first node that a refusal names, or zero.
@@ -267,4 +268,27 @@ func TestACacheMovesAllItsKeysToANewEpochAtOnce(t *testing.T) {
 	if got, want := latest(), p.node().Reads().Newest().Epoch; got != want {
 		t.Errorf("once they had come it chose epoch %d, want %d", got, want)
 	}
+}
+
+// Every state's openings come from the primary, however much time the backups have.
+func TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary(t *testing.T) {
+	const limit = 100 * time.Millisecond
+	h := newHotCluster(t, 16)
+	stop := h.flood(h.interval / 8)
+	h.seals(2)
+	primary := h.process(h.shard().Primary)
+	primary.CoreCount, primary.UpkeepTime = 1, 150*time.Millisecond
+	h.seals(6)
+	stop()
+	var slowest time.Duration
+	for i, id := range h.shard().Caches {
+		began := h.Now()
+		_ = h.ask(h.process(id), h.keyAt(h.epoch()-2, keyName((2*i+1)*keyCount/32)))
+		slowest = max(slowest, h.Now()-began)
+	}
+	var shown error
+	if slowest > limit {
+		shown = fmt.Errorf("a read two epochs back took %v", slowest)
+	}
+	known.Bug(t, "hot-shard-unsteady-over-epochs", shown)
 }
