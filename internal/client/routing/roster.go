@@ -29,7 +29,7 @@ const (
 	// for the page. While the members serve too, it stays with the primary if coldReads more wait for the cache. The stalls
 	// of its start are forgotten by then.
 	warmTime, coldReads = 4 * time.Second, 2
-	// A cache that keeps a read for leaveTime is left for a member, unless another cache keeps up. While it is cold, that is for coldLeaveTime,
+	// A cache that keeps a read for leaveTime is left for a member, unless another cache answers. While it is cold, that is for coldLeaveTime,
 	// which is longer than a live one waits for a page.
 	leaveTime, coldLeaveTime = 800 * time.Millisecond, 2500 * time.Millisecond
 	// A member gets no such read while memberReads wait for it.
@@ -303,10 +303,13 @@ func (r *Route) Spares(key []byte, n *remote.Node, kept time.Duration) bool {
 		return false
 	case slices.Contains(roster.members, n):
 		return kept < patience || n.Backlog() >= memberReads
-	case (roster.cold(at) || r.AheadOfCache(key)) && kept > 0 && kept < leaveTime: // Any other would wait for the same pages.
-		return true
+	case kept == 0 || kept >= 2*patience:
+		return false
+	case roster.cold(at): // Any other would probably wait for the same pages.
+		return kept < leaveTime || !roster.keepsUp(n, at)
 	}
-	return kept > 0 && kept < 2*patience && !roster.keepsUp(n, at)
+	// On busy machines many caches are a little slow, and any that is answering is a second chance.
+	return r.AheadOfCache(key) && kept < longStall || n.SilentFor(time.Duration(at)) > longStall || n.Backlog() >= remote.ShortQueue
 }
 
 func (r *Route) sparesMembers() bool {

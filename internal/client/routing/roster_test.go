@@ -323,6 +323,19 @@ func TestReadsThatCachesKeepDoNotFallOnTheMembers(t *testing.T) {
 	}
 }
 
+func TestAReadLeavesAStalledCacheForOneThatIsOnlyALittleSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		r := hotRoute(8, 8)
+		next := r.Holders[testMembers+1]
+		for silence, want := range map[time.Duration]bool{longStall / 2: false, 2 * longStall: true} {
+			if next.PretendSilence(silence); r.Spares([]byte{0}, next, 10*time.Millisecond) != want {
+				t.Errorf("a neighbour that has been silent for %v is spared: %v", silence, !want)
+			}
+		}
+	})
+}
+
 func TestReadsThatWaitForOneCacheLeaveTurnsForTheOthers(t *testing.T) {
 	r := hotRoute(8, 8)
 	var strips fences

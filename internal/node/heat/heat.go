@@ -24,7 +24,7 @@ const overrunLogGap = 10 * time.Second
 
 const (
 	// Hot shards overrun a crowded node if their reads are overrunWork of its work. That goes by time, since
-	// a read of a cold page costs as much as five writes.
+	// a read of a cold page costs as much as five writes. Reads that are held back keep a little more.
 	overrunWork = 0.2
 	// A shard has a part in that with one in overrunShare of the hot shards' reads.
 	overrunShare = 8

@@ -16,9 +16,6 @@ const (
 	batchShare, vitalShare = 0.6, 0.3
 	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
 	leastLowShare = 0.15
-	// Both of those shrink as the jobs fall further behind, to leastGrip of their size when those are overdue. A read that is cheap to prove costs
-	// its machine several times what it is charged, in the kernel and beyond, and only the jobs' lag shows that.
-	leastGrip = 0.2
 	// The process is taken to get at least leastGot of its cores.
 	leastGot = 0.1
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
@@ -37,7 +34,6 @@ type Gate struct {
 	openUntil atomic.Int64
 	// These say that jobs are behind, that reads are past their lesser share too, and that they have spent most of their savings.
 	holding, tight, spent atomic.Bool
-	lowHeld               atomic.Bool // reads of low priority have had to wait since the last Crowded
 	all, low              tally
 	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
@@ -182,16 +178,12 @@ func (g *Gate) Holding() bool {
 }
 
 // Crowded reports whether reads have been held back since the last call. If they had all that they could get,
-// share is how much of the process's work they were, and otherwise zero. It is 1 if those of low priority were
-// held back, since nothing then shows what they would take. Calls must not overlap.
+// share is how much of the process's work they were, and otherwise zero. Calls must not overlap.
 func (g *Gate) Crowded() (held bool, share float64) {
 	now, charged, holds, cpu := g.s.now(), time.Duration(g.all.charged.Load()), g.holds.Load(), g.s.processCPU()
 	took := charged - g.chargedThen
 	if held = g.heldAtLast.Swap(holds) != holds; held || took >= scale(now-g.crowdedAt, crowdedShare*float64(g.s.cores)) {
 		share = float64(took) / float64(max(cpu-g.cpuThen, took, 1))
-	}
-	if g.lowHeld.Swap(false) {
-		share = 1
 	}
 	g.crowdedAt, g.chargedThen, g.cpuThen = now, charged, cpu
 	return held, share
@@ -226,9 +218,7 @@ func (g *Gate) waits(a *tally) (wait, queued time.Duration) {
 		}
 	})
 	if wait > 0 {
-		if g.holds.Add(1); a == &g.low {
-			g.lowHeld.Store(true)
-		}
+		g.holds.Add(1)
 	}
 	return wait, queued
 }
@@ -253,9 +243,8 @@ func (g *Gate) look(now time.Duration) {
 	free := float64(s.cores-wanted) / float64(s.cores)
 	share := (vitalShare*float64(vital) + batchShare*float64(wanted-vital)) / float64(s.cores)
 	g.kept.settle(&g.all, now-g.paidAt, got*(free+share))
-	grip := max(leastGrip, min(1, float64(overdueLag-s.turns.Lag())/float64(max(overdueLag-g.slack, 1))))
-	g.lesser.settle(&g.all, now-g.paidAt, got*(free+grip*share/2))
-	g.lowest.settle(&g.low, now-g.paidAt, got*grip*leastLowShare)
+	g.lesser.settle(&g.all, now-g.paidAt, got*(free+share/2))
+	g.lowest.settle(&g.low, now-g.paidAt, got*leastLowShare)
 	g.paidAt = now
 	g.holding.Store(got > 0)
 	g.tight.Store(g.lesser.debt > 0)

@@ -20,7 +20,6 @@ type flood struct {
 	class                machine.Class
 	cost                 time.Duration // of each read
 	low                  bool
-	lag                  time.Duration // of the jobs, or zero for the most
 }
 
 // run returns the cores' worth of reads that were charged once the jobs were behind, the refusals and the longest wait.
@@ -33,9 +32,6 @@ func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Dur
 		s.processCPU, s.gate.processCPU = func() time.Duration { return scale(s.now(), f.got) }, 0
 		for range f.jobs {
 			s.Starve(f.class)
-		}
-		if f.lag > 0 {
-			s.turns.lag = f.lag
 		}
 		time.Sleep(slack)
 		var readers sync.WaitGroup
@@ -76,15 +72,13 @@ func TestReadsKeepTheirShareWhileJobsAreBehind(t *testing.T) {
 		want    float64
 		refuses bool
 	}{
-		"no jobs":                  {flood{1, 0, 4, 1, machine.Batch, ms, false, 0}, 4, false},
-		"a batch":                  {flood{1, 1, 4, 1, machine.Batch, ms, false, 0}, batchShare, false},
-		"vital upkeep":             {flood{1, 1, 4, 1, machine.Vital, ms, false, 0}, vitalShare, false},
-		"a shared core":            {flood{1, 1, 4, 0.5, machine.Batch, ms, false, 0}, batchShare / 2, false},
-		"a crowd":                  {flood{1, 1, 100, 1, machine.Batch, ms, false, 0}, batchShare, true},
-		"two cores of four":        {flood{4, 2, 8, 4, machine.Batch, ms, false, 0}, 2 + 2*batchShare, false},
-		"only low priority":        {flood{1, 1, 8, 1, machine.Batch, ms, true, 260 * ms}, batchShare / 2, false},
-		"the same, further behind": {flood{1, 1, 2, 1, machine.Batch, ms, true, 375 * ms}, batchShare / 4, false},
-		"the same, overdue":        {flood{1, 1, 1, 1, machine.Batch, ms, true, 0}, leastGrip * batchShare / 2, false},
+		"no jobs":           {flood{1, 0, 4, 1, machine.Batch, ms, false}, 4, false},
+		"a batch":           {flood{1, 1, 4, 1, machine.Batch, ms, false}, batchShare, false},
+		"vital upkeep":      {flood{1, 1, 4, 1, machine.Vital, ms, false}, vitalShare, false},
+		"a shared core":     {flood{1, 1, 4, 0.5, machine.Batch, ms, false}, batchShare / 2, false},
+		"a crowd":           {flood{1, 1, 100, 1, machine.Batch, ms, false}, batchShare, true},
+		"two cores of four": {flood{4, 2, 8, 4, machine.Batch, ms, false}, 2 + 2*batchShare, false},
+		"only low priority": {flood{1, 1, 8, 1, machine.Batch, ms, true}, batchShare / 2, false},
 	} {
 		got, refused, longest := test.run(t)
 		if math.Abs(got-test.want) > test.want/5 || refused > 0 != test.refuses || longest > maxReadWait {
@@ -99,7 +93,6 @@ func TestAFloodOfLowPriorityDelaysNoOtherRead(t *testing.T) {
 		s := New(1, 0)
 		s.processCPU, s.gate.processCPU = s.now, 0
 		s.Starve(machine.Batch)
-		s.turns.lag = time.Millisecond
 		time.Sleep(time.Minute)
 		g, end := s.Gate(), s.now()+length
 		var flood sync.WaitGroup
@@ -121,9 +114,6 @@ func TestAFloodOfLowPriorityDelaysNoOtherRead(t *testing.T) {
 			g.all.charge(1, cost)
 		}
 		flood.Wait()
-		if held, share := g.Crowded(); !held || share != 1 {
-			t.Errorf("Crowded() = %v, %v; want true and 1, or a hot shard that gives way would never get caches", held, share)
-		}
 		want := 0.25 + leastLowShare
 		if got := time.Duration(g.all.charged.Load()).Seconds() / length.Seconds(); math.Abs(got-want) > want/10 {
 			t.Errorf("all reads had %.2f cores, want %v", got, want)
