@@ -11,7 +11,7 @@ import (
 const longTerms = 512
 
 var (
-	workspaces     = spare.List[workspace]{New: newFastWorkspace}
+	workspaces     = spare.List[workspace]{New: newFastWorkspace, Uses: 512}
 	longWorkspaces = spare.List[workspace]{New: newFastWorkspace}
 	longTurns      atomic.Pointer[chan struct{}]
 )

@@ -18,10 +18,13 @@ const keepTime = 10 * time.Second
 type List[T any] struct {
 	// New, unless nil, makes an item when there is none. Otherwise that is a zero T.
 	New func() *T
+	// Uses is how many must also pass before it starts afresh. It is for items that are dear to make, and that a small node needs only now and then.
+	Uses int
 
 	mu    sync.Mutex
 	items []*T
 	since time.Time
+	left  int // of the Uses
 }
 
 // lists has each List that has been given an item.
@@ -78,10 +81,10 @@ func (l *List[T]) Get() *T {
 func (l *List[T]) Put(item *T) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.since) < keepTime {
+	if l.left = max(0, l.left-1); l.left > 0 || time.Since(l.since) < keepTime {
 		l.items = append(l.items, item)
 	} else {
-		l.items, l.since = nil, time.Now()
+		l.items, l.since, l.left = nil, time.Now(), l.Uses
 		lists.Store(l, nil)
 	}
 }

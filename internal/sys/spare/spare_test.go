@@ -26,6 +26,20 @@ func TestItemsOutlastCollectionsButNotTheirTime(t *testing.T) {
 	})
 }
 
+func TestAnItemThatIsSeldomUsedLastsForItsUses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		made := 0
+		l := List[int]{Uses: 5, New: func() *int { made++; return new(int) }}
+		for range 1 + 2*l.Uses {
+			l.Put(l.Get())
+			time.Sleep(keepTime)
+		}
+		if made != 3 {
+			t.Errorf("%d items were made, want the first and one for each %d uses", made, l.Uses)
+		}
+	})
+}
+
 func TestShedLetsGoOfIdleItems(t *testing.T) {
 	var l List[int]
 	l.Put(l.Get()) // The first Put starts the list afresh.
