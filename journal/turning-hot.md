@@ -27,12 +27,11 @@ hedged to a neighbour that was as late, and then to a member. A member that answ
 |---|---|---|
 | An overrun goes by the hot reads' share of the node's time, and is looked for every 80 ms for a second | The count of reads could not reach that of the writes | Not measured: one machine's nodes have few writes |
 | It needs 128 reads, and 2,048 on a node that has just started | After a power cut, backlogs gave 22 ordinary shards 120 caches each | Only in tests. With 256, members at 10% of a core got their caches after 0.7 s, and not 0.25 |
-| A read leaves its cache only for one that keeps up. A member gets it after 0.8 s, or 2.5 s at the start, and two at a time. A cache whose page is on its way names no member | The cause above | With 17 caches and members at 10%, the members' proofs fell from 996 to 697 and the lost reads from 26,500 to 19,200. So few caches hardly have the fault |
+| A read leaves its cache only for one that is answering, and at the start not for 0.8 s. A member gets it after 0.8 s, or 2.5 s at the start, and two at a time. A cache whose page is on its way names no member | The cause above | With 17 caches and members at 10%, the members' proofs fell from 996 to 697 and the lost reads from 26,500 to 19,200. So few caches hardly have the fault |
 | Members send pages in key order, clients give each 64th of the keys its own turns, and caches fetch at once the stretches that the primary's readers were all over | In turns, every cache was ready only at the end. Reads that waited for one took all of a client's 2,048 turns | Together, at 14%: 9,000 of 10,000 reads a second were served after 1.5 s, and none was lost. The old program served next to none then, and lost 11,400. Both kept the limit only after 6.5 s |
 | Reads at named epochs share the adaptive window, and leave a member's queue. A member refers a read to its key's owner | Each stall opened 96 connections to each cache | Ten epochs at 25%: in time after 2.5 s, against 11.5 s and never. The machine was busier in those two |
 | The members' strain and the start's backlog bring no more caches. A machine counts for the square of its spare share | A second wave, from 47 to 77, moved every key and had the shard sent again | It came in two of three runs before, and in none of eight after |
 | A primary keeps its strips while they are even | Each page split moved the fences. At the full size 3% of the reads were late at the moment when the caches asked again | Only in a test |
-| The gate shrinks hot reads' share as the jobs' lag grows from 0.25 to 0.5 s | It charges a cached read 60 us of 180 to 320. The lag shows the rest, so the cost need not be known | Only in tests |
 
 **Not taken.** All 128 caches at once would end second waves too, but a quiet registry would then shed most after 20 s, which is a wave as well. Without homes the pages would take one hop, but each member would shake hands with
 128 nodes, which costs as much as its third of the copy. Fetching keys first and values on demand turns one sequential copy into 25,000 random reads a second. Charging each read a measured price needs the tunnel's time, which no process sees.
@@ -42,7 +41,7 @@ hedged to a neighbour that was as late, and then to a member. A member that answ
 The runs are those of `scripts/turning-hot.sh` with `MEMBER_PERCENT`, but on a preloaded registry that is restarted for each, and whose members' files have left the kernel's cache.
 The figures above are single runs on four shared cores with IFMA, 17 caches and at most 10,000 reads a second.
 
-These had 32 cores without IFMA: 80 nodes, members at 30%, five clients with 50,000 reads a second, and 10,000 other writes. Old and new ran in turns for 8 s. The new had the first four changes and the gate's.
+These had 32 cores without IFMA: 80 nodes, members at 30%, five clients with 50,000 reads a second, and 10,000 other writes. Old and new ran in turns for 8 s. The new had the first five changes, and [two that were later taken out](#at-the-full-size).
 
 | | At most 1% late for a second, after | Reads lost | The members' proofs | Other shards' late acknowledgements, worst 2 s |
 |---|--:|--:|--:|--:|
@@ -56,6 +55,28 @@ Their primary used all its share. 150,000 reads a second, ten epochs and 200 cli
 
 **The floor.** A MB costs a member about 4 ms: 1.7 to read and frame it, 1.3 to encode and send it, and the rest for openings. So its third takes 0.13 s, or 0.5 s of a quarter core. The last cache was ready after 1.0 to 1.9 s of that.
 The difference is the shard's first writes on cold pages, the reads of the first 0.3 s, 16 handshakes and the scheduler. Sending the disk's blocks as they are would save at most a quarter.
+
+## At the full size
+
+This is one run of `019b64c0`, with six load machines for the hot shard. Its keys lay in two shards.
+
+| Step | Before | Now |
+|---|--:|--:|
+| All hot shards have caches | 1.7 s | 0.4 s |
+| The whole rate is served | After 14 s | After 2 s |
+| Reads are refused | For 20 s | None |
+| The backlog is gone | After 22 s | After 4 s |
+| Late reads after that, on load machines that had their cores | 2 to 8% until 38 s, and then under 1% | **5 to 10% for a minute,** with a p99 of about 1 s |
+| Other shards' late writes | 1.4% | 0.5% |
+
+So the start was cured, and two of our changes made what followed worse. Dozens of the caches were on hosts that took 20 to 65% of their time.
+
+**Shrinking hot reads' share as the jobs' lag grows** was meant for a gate that charges a cached read 60 us of the 180 to 320 that it costs. The lag would show the rest. But on such a host the jobs lag whatever the reads do, and over a hundred
+nodes held their readers back. Counting every such node as overrun also gave caches to six ordinary shards. Both rules are gone, and the gate still charges too little. The other shards' writes had never needed them: those were late at the members.
+
+**Leaving a cache only for one that answers within 10 ms** often found none, and the read then waited 0.8 s for a member. Once the caches are warm, any neighbour that is not silent will now do.
+
+We read those causes from the nodes' logs and from that 0.8 s, and did not separate them.
 
 ## A split
 

@@ -8,12 +8,12 @@ At two later splits of the hot shards, 23 and 32% were late for 20 s. Nothing wa
 
 A mirror shared its core with a hundred other shards. `scripts/beside.sh` [shows it on one machine](../giving-way.md).
 
-**Cause.** First it was the mirrors' copies. With [caches](../caches.md), it was hot reads that fell back on the members and filled their cores, and a gate that charged a cached read a fifth of its cost.
+**Cause.** First it was the mirrors' copies. With [caches](../caches.md), it was hot reads that fell back on the members and filled their cores.
 
-**Fix.** A start sends one copy of the shard, and a split next to none. [Reads wait for their cache](../turning-hot.md), a member that is behind with its writes serves none of them, and hot reads' share shrinks for as long as the writes fall further behind.
-With members at 30% of a core, no acknowledgement of another shard was late in three starts of 50,000 reads a second. The old program had 1.3, 0.02 and 4% late in their worst 2 s.
+**Fix.** A start sends one copy of the shard, and a split next to none. [Reads wait for their cache](../turning-hot.md), and a member that is behind with its writes serves none of them.
+With members at 30% of a core, no acknowledgement of another shard was late in three starts of 50,000 reads a second. The old program had 1.3, 0.02 and 4% late in their worst 2 s. At the full size 0.5% were late, which is within the limit, against 1.4%.
 
-Test: `TestReadsThatCachesKeepDoNotFallOnTheMembers`, `TestAMemberThatIsBehindWithItsCachesRefusesItsOwnReaders`, `TestReadsKeepTheirShareWhileJobsAreBehind`, `TestTheNewHomesOfASplitTakeTheirPagesFromTheFormerOnes` and `TestASlowSplitHoldsUpNoOtherShard`.
+Test: `TestReadsThatCachesKeepDoNotFallOnTheMembers`, `TestAMemberThatIsBehindWithItsCachesRefusesItsOwnReaders`, `TestTheNewHomesOfASplitTakeTheirPagesFromTheFormerOnes` and `TestASlowSplitHoldsUpNoOtherShard`.
 
 **What a lack of cores still does.** Splitting a full shard takes each member about 0.4 CPU-seconds, hot or not. With members at 15% of a core, 2.5 and 2.4% of the other acknowledgements were late for 2 s beside a split that nobody read, and 2.4 and 4.8% beside a hot one.
 On a machine without IFMA that lost a third of its time to its host, up to 2.8% were late at a start, and 7% at a split.
