@@ -67,7 +67,7 @@ This is one run of `019b64c0`, with six load machines for the hot shard. Its key
 | Reads are refused | For 20 s | None |
 | The backlog is gone | After 22 s | After 4 s |
 | Late reads after that, on load machines that had their cores | 2 to 8% until 38 s, and then under 1% | **5 to 10% for a minute,** with a p99 of about 1 s |
-| Other shards' late writes | 1.4% | 0.5% |
+| Other shards' late writes | 1.4% | 0.7%, from 0.2% without the hot shard |
 
 So the start was cured, and two of our changes made what followed worse. Dozens of the caches were on hosts that took 20 to 65% of their time.
 
@@ -76,7 +76,7 @@ nodes held their readers back. Counting every such node as overrun also gave cac
 
 **Leaving a cache only for one that answers within 10 ms** often found none, and the read then waited 0.8 s for a member. Once the caches are warm, any neighbour that is not silent will now do.
 
-We read those causes from the nodes' logs and from that 0.8 s, and did not separate them.
+A machine that is over 70% taken, by work or by its host, is now the last to be made a cache. We read those causes from the nodes' logs and from that 0.8 s, and did not separate them.
 
 ## A split
 

@@ -11,7 +11,7 @@ A mirror shared its core with a hundred other shards. `scripts/beside.sh` [shows
 **Cause.** First it was the mirrors' copies. With [caches](../caches.md), it was hot reads that fell back on the members and filled their cores.
 
 **Fix.** A start sends one copy of the shard, and a split next to none. [Reads wait for their cache](../turning-hot.md), and a member that is behind with its writes serves none of them.
-With members at 30% of a core, no acknowledgement of another shard was late in three starts of 50,000 reads a second. The old program had 1.3, 0.02 and 4% late in their worst 2 s. At the full size 0.5% were late, which is within the limit, against 1.4%.
+With members at 30% of a core, no acknowledgement of another shard was late in three starts of 50,000 reads a second. The old program had 1.3, 0.02 and 4% late in their worst 2 s. At the full size about 0.7% were late beside the hot shard, and 0.2% before it. That is within the limit, though one stretch of 2 s had 1.05%.
 
 Test: `TestReadsThatCachesKeepDoNotFallOnTheMembers`, `TestAMemberThatIsBehindWithItsCachesRefusesItsOwnReaders`, `TestTheNewHomesOfASplitTakeTheirPagesFromTheFormerOnes` and `TestASlowSplitHoldsUpNoOtherShard`.
 

@@ -52,6 +52,8 @@ const (
 	// reads each, the load must be another's, and more caches would not help.
 	easyBusy   = 0.4
 	leastShare = 32
+	// A machine that is over fullBusy would keep its readers waiting, so one that caches another shard already comes first.
+	fullBusy = 0.7
 	// maxCached bounds the shards that gain caches in one epoch.
 	maxCached = 8
 )
@@ -263,18 +265,19 @@ func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
 			busy[h.machine()] += h.hotReads
 		}
 	}
+	const all = math.MaxFloat32
 	// A hot spot that has just moved away leaves every machine looking busy, and a
 	// shard that got only a few caches would wait for those before it got more.
 	for _, pass := range [...]struct {
 		busiest float64 // the share of a machine that hot shards may have
-		loaded  bool    // it may be over easyBusy with other work
-	}{{0, false}, {0, true}, {1 / headroom, false}, {1 / headroom, true}, {math.Inf(1), false}, {math.Inf(1), true}} {
+		loaded  float64 // the share that other work, or its host, may take
+	}{{0, easyBusy}, {0, fullBusy}, {1 / headroom, easyBusy}, {1 / headroom, fullBusy}, {0, all}, {1 / headroom, all}, {all, easyBusy}, {all, all}} {
 		for _, h := range r.lightest {
 			if reads <= 0 || count == ledger.MaxCaches {
 				break
 			}
 			m := h.machine()
-			if loaded := h.taken-busy[m]/r.capacity(h) > easyBusy; loaded && !pass.loaded {
+			if h.taken-busy[m]/r.capacity(h) > pass.loaded {
 				continue
 			}
 			if taken[m] || busy[m] > pass.busiest*r.capacity(h) || pass.busiest == 0 && h.caching || slices.Contains(s.Leaving, h.ID) ||
