@@ -3,6 +3,7 @@ package archivist
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
@@ -105,7 +106,8 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 	}
 	defer permit.Leave()
 	c, err := a.cutFrom(v, v, epoch, key, wanted)
-	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code == httpwire.Unavailable && v.Damaged() {
+	// A damaged index may have missed the split that made the shard.
+	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && (refusal.Code == httpwire.Unavailable || refusal.Code == httpwire.NotFound) && v.Damaged() {
 		if b := a.backups.last.Load(); b != nil && b.Trouble == wire.BucketSilent {
 			return nil, err // The reads of sound volumes would wait behind this one.
 		}
@@ -150,6 +152,10 @@ func (a *Archive) cutFrom(v *volume.Volume, from epochStore, epoch uint64, key [
 		}
 		return &cut{one[0], epoch, v, from}, int64(cutBytes + len(one[0].Lo) + len(one[0].Hi)), nil
 	})
+	// The layout is not checked, and the cut may have come from the volume's other store.
+	if err == nil && (!bytes.Equal(c.Lo, layout[i].Lo) || !bytes.Equal(c.Hi, layout[i].Hi)) {
+		c, err = nil, v.Condemn(fmt.Errorf("it gives shard %d another range than epoch %d has", c.Shard, epoch))
+	}
 	return c, a.failed(err, epoch, key)
 }
 

@@ -105,6 +105,36 @@ func TestAnArchiveAnswersFromItsObjectsBeforeItIsMended(t *testing.T) {
 	}
 }
 
+// An index that has lost its last epochs gives their shards as they were before. The objects give them as they are.
+func TestAnIndexThatLostASplitGivesNoKeyToItsFormerShard(t *testing.T) {
+	w := newWorld(t, readstest.Options{PageRecords: 4})
+	m := w.joinKillable()
+	w.seal(readstest.Put("a", "1"), readstest.Put("b", "2"), readstest.Put("c", "3"), readstest.Put("d", "4"))
+	m.keeps(0, w.epoch())
+	m.halt() // That epoch goes to a table.
+	m.start()
+	const child = 4
+	w.splitTo(0, "c", child)
+	w.seal(readstest.Put("c", "5"))
+	last := w.epoch()
+	m.keeps(0, last)
+	m.kill()
+	w.closeWindow()
+	m.delete(".log")
+	m.open().scrubVolume(t.Context(), m.library.All()[0])
+	if _, err := m.Shard(nil, last, child); err != nil {
+		t.Errorf("the new shard: %v", err)
+	}
+	for _, key := range []string{"a", "c", "b", "d"} {
+		found, err := m.Key(nil, last, []byte(key))
+		w.must(err)
+		if err := w.Verifier.CheckRecord(w.Root(last), []byte(key), []byte(w.states[last][key]), found.Proof); err != nil {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+	m.proves(0, last)
+}
+
 func TestALostTableAndAnObjectCutShortCostNoOtherShard(t *testing.T) {
 	m := newWorld(t, readstest.Options{}).inThreeTables(1, false)[0]
 	m.loseTable(5, tableFaults["missing"])
