@@ -29,4 +29,7 @@ The simulation has 30 transactions in an epoch on one page, of which a third sha
 | 13 of 16, by the rule above | 1 of 200 |
 | 55 of 64, by the same rule, and a seed fails if any one takes over two | None of 200 |
 
+On real processes, 8 shards began with 2,000 records and took 200 and then 500 transactions a second, each with one update. They ended with 33,500 records in 2,845 pages, where plain writes would have made about 1,500.
+A full audit, an export, a watch and an archive all passed.
+
 A shard that has no free slot gains nothing. It has thousands of pages, so its offers share one only if their keys are neighbours, and those are still ordered by how often they have been dropped.

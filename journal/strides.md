@@ -48,5 +48,7 @@ These are 32 beats of 2 s, with 640 transactions and 960 plain writes, before an
 | 1.2 s | 0, 460 | 354, 522 | 4.6, 6.0 | 8.8, 9.9 |
 | 2 s | 0, 0 | 202, 202 | 5.9, 5.9 | 10.2, 10.2 |
 
-Transactions land with fsyncs of up to 1.5 s. At 2 s the nodes refuse four fifths of the plain writes too, and the stride changes nothing, so one of eight was not built.
-With beats of 1 s, transactions land up to 0.9 s, and at times at 1.2. None of this was run on real disks.
+Transactions keep up while fsyncs take under a second. From there on each epoch lasts an fsync, and a notice and an offer can take two each, so four epochs are only just enough: at 1.2 s, two of five seeds sealed a third of the load or less.
+The nodes then refuse about half of the plain writes too, with or without strides. A stride of eight would hold the others for over their patience, so it was not built.
+In 13 seeds, the two tests of this on beats of 2 s fell just short once each. The older of them had in four.
+None of this was run on real disks.

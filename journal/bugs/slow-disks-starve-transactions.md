@@ -16,4 +16,4 @@ The same runs now seal 700 to 780 a second, and 200 to 650 on fewer cores. [Slow
 
 **What was left.** From about a third of a beat on, a notice and two appends outlasted the beat, and no transaction landed. [A fixed schedule](../seal-schedule.md#transactions) replaced those rounds, with the same limit.
 
-**Fix.** A slow shard now offers for [every second or fourth epoch](../strides.md). Transactions land with fsyncs of up to 1.5 s. With slower ones the nodes refuse most plain writes too.
+**Fix.** A slow shard now offers for [every second or fourth epoch](../strides.md). Transactions keep up while fsyncs take under a second. With slower ones only some land, and from 2 s none, but the nodes then refuse half or more of the plain writes too.

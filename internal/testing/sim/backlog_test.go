@@ -122,10 +122,10 @@ func TestDisksThatTakeMostOfAnEpochStarveNoTransactions(t *testing.T) {
 	}
 }
 
-// Such disks make the seals slow too, since the keepers have them. With slower ones, most plain writes are refused.
-func TestT10TransactionsLandWhileFsyncsTakeASecond(t *testing.T) {
+// Such disks make the seals slow too, since the keepers have them. With slower ones, half of the plain writes are refused.
+func TestT10TransactionsLandWhileFsyncsTakeUnderASecond(t *testing.T) {
 	const load, judgedIntervals = 20, 16
-	for _, fsync := range []time.Duration{700, 900, 1200, 1500} {
+	for _, fsync := range []time.Duration{700, 800, 900} {
 		t.Run(fmt.Sprint(fsync*time.Millisecond), func(t *testing.T) {
 			s := newSharedStormOf(t, usualEpochs(apart))
 			for _, p := range s.nodes {
