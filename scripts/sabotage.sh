@@ -909,13 +909,19 @@ sabotage "the sealers' sole right to commit batches" ': T7:' \
 	internal/node/replica/chain.go ' && b.Body.Commit() == nil &&' ' &&'
 
 guard "the offers that an offer needs" internal/node/offers TestT7AllTheOffers \
-	internal/node/offers/offers.go 'offer.Needs = append(offer.Needs, last)' '_ = last'
+	internal/node/offers/offers.go 'if lastOn[page] > 0 {' 'if false {'
+
+guard "the check of the units that a seal subtracts" internal/sealer/offers TestT6NoFalseUnit \
+	internal/sealer/offers/choose.go 'check); len(liars) > 0 {' 'check); false {'
+
+guard "the test that every named cut was staged" internal/sealer/ledger TestT6AStagedSecond \
+	internal/sealer/ledger/seal.go 'seconds := whole && ' 'seconds := (whole || true) && '
 
 guard "fixed fences in a commit batch" internal/node/offers TestT7AllTheOffers \
 	internal/node/store/pages/trial.go ', keepsFences: true' ''
 
 guard "splitting the pages that parts write" internal/node/offers TestPagesThatOnly \
-	internal/node/store/pages/apply.go 'withVisits(writes, parts)' 'withVisits(writes, nil)'
+	internal/node/store/pages/apply.go 'withVisits(writes, parts,' 'withVisits(writes, nil,'
 
 guard "the cut that offers are made on" internal/node/replica TestT4NoOffers \
 	internal/node/replica/commit.go 'named > cut || named < cut && r.epoch == b.Body.Judged' 'named > b.Seq+cut'
