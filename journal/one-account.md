@@ -48,9 +48,28 @@ Servers of 256 MiB with 8,192 shards were put on one core, under 3,000 writes a 
 |---|--:|--:|--:|
 | Before | 4,915 | 271 to **291** | 226 |
 | With the account | 4,915 | 239 to **259** | 226 |
-| Also with replicas at their true weight, which refuses 4,915 | 4,096 | 229 to 242 | 225 |
+| The same | 4,096 | 229 to 242 | 225 |
 
-The last row has fewer replicas, so it shows that the new limit holds, and no further gain.
+We took 4,096 for the true limit, and were wrong. These runs had two cores and 1,000 writes a second, a program built with cgo, and faults: two nodes were emptied, one had a flood of old epochs, and a sealer was restarted.
+
+| Program | Replicas on a node | The fullest node, MiB | The fullest sealer |
+|---|--:|--:|--:|
+| With the account. The emptied nodes did not come back | 4,096 | **353** | 232 |
+| Also keeping less of the answers about missed epochs. From here on they came back | 4,096 | **279** | 239 |
+| The same | 3,511 | 239 | 233 |
+| The same | 3,072 | 246 | 235 |
+
+The host was busier in the last two, and their loads were cut off before they had ended. A replica now counts for so much that about 3,400 fit. That is a refusal, and no gain: a node with 4,096 works while it has the CPU.
+Its caches still hold about 25 MB at their least. To give that up might let 4,096 fit, but would bring more compactions to a node that lacks the CPU for them. It was not tried.
+
+**Speed.** Three one-core nodes shared four cores of a busy host with their sealers and the load. These are sealed writes for each CPU-second, in alternating runs of 20 s.
+
+| Load | Before | After |
+|---|---|---|
+| 1 GiB, 10,000 writes a second in batches | 17,442, 16,830, 17,773 | 16,261, 17,026, 17,242 |
+| 128 MiB, 6,000 a second | 6,579, 7,200, 6,836 | 7,142, 6,830, 6,900 |
+
+The means differ by -3% and +1%, which is less than the runs of one program do. Nothing was refused.
 
 ## What is not charged
 

@@ -22,8 +22,10 @@ import (
 
 // What a replica holds however small the caches are, once it has led and been read.
 const (
-	// replicaBytes includes its part of the newest epochs, and of the notices that wait for a late loop.
-	replicaBytes = 17 << 10
+	replicaBytes = 12 << 10
+	// epochsBytes is its part of the newest epochs, and of the notices and answers that a late node works on.
+	// The fixed part of the budget has room for those of fewReplicas.
+	epochsBytes, fewReplicas = 10 << 10, 64
 	// pageBytes is for a page's digest, its place in the cache and its terms.
 	pageBytes  = 320
 	pointBytes = 64
@@ -96,6 +98,9 @@ func (r *Room) weigh() *OutgrownError {
 		}
 		need.Pages, fenceBytes = need.Pages+max(1, sizeOf(s).extent.pages), fenceBytes+sizeOf(s).extent.fenceBytes
 		bytes := sizeOf(s).extent.bytes(r.params)
+		if need.Replicas > fewReplicas {
+			bytes += epochsBytes
+		}
 		need.ShardBytes, sizeOf(s).weight.bytes = need.ShardBytes+bytes, bytes+(applyCopies+1)*largeBytes
 	}
 	need.bytesPerPage = int64(pageBytes + slotKeyBytes(r.params) + fenceBytes*fenceCopies/max(1, need.Pages))

@@ -118,3 +118,20 @@ func TestASplitWaitsUntilEveryMemberHasSetRoomAside(t *testing.T) {
 		t.Errorf("the offers %v do not decide whether it splits", offer.SplitRoom)
 	}
 }
+
+// A node of 256 MiB gives its shards 82. With 4,096 replicas it passed its budget in overload (journal/one-account.md).
+func TestManyReplicasCountForTheirEpochs(t *testing.T) {
+	const scale = 32
+	r := newRig(t, nodetest.State(0, 2), 82<<20/scale)
+	for _, test := range []struct {
+		replicas int
+		fits     bool
+	}{{3072, true}, {4096, false}} {
+		for number := len(r.Shards.All()); number < test.replicas/scale; number++ {
+			r.Shards.Add(uint32(number))
+		}
+		if r.room.Review(); (r.room.OutgrownBytes() == 0) != test.fits {
+			t.Errorf("%d replicas are over their limit by %d bytes", test.replicas, scale*r.room.OutgrownBytes())
+		}
+	}
+}

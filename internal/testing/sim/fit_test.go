@@ -11,10 +11,7 @@ import (
 )
 
 // tightBytes is a limit that holds a replica of one page, and not one of many.
-const tightBytes = 24 << 10
-
-// smallBytes also holds a few long fences.
-const smallBytes = 57 << 9
+const tightBytes = 19 << 10
 
 // restartNodes starts all the nodes again with another limit.
 func (c *cluster) restartNodes(maxShardBytes int64) {
@@ -194,7 +191,7 @@ func TestAnOutgrownNodeFollowsAShardAgainOnceItHasShrunk(t *testing.T) {
 	c := scenario(t, l)
 	small := c.nodes[2]
 	small.stop()
-	c.maxShardBytes = smallBytes
+	c.maxShardBytes = tightBytes * 3 / 2
 	small.Start()
 	c.everyReplicaServes()
 	var written [][]byte
@@ -215,7 +212,7 @@ func TestAnOutgrownNodeFollowsAShardAgainOnceItHasShrunk(t *testing.T) {
 
 // The shard grows far past a small node while that is away, so it has had no chance to find itself outgrown.
 func TestANodeRepairsNoShardThatItsMemoryCannotHold(t *testing.T) {
-	const limitBytes = smallBytes
+	const limitBytes = tightBytes * 3 / 2
 	for name, away := range map[string]func(*cluster, *process) (back func()){
 		"switched off": func(_ *cluster, p *process) func() { p.stop(); return p.resume },
 		"cut off":      func(c *cluster, p *process) func() { c.isolate(p.ID); return func() { c.Blocked = nil } },
@@ -263,7 +260,7 @@ func TestASmallLearnerCopiesNoShardThatASmallMemberHasLeft(t *testing.T) {
 	learner.stop()
 	c.put(longFences(120)...)
 	c.seals(10)
-	c.maxShardBytes = smallBytes
+	c.maxShardBytes = tightBytes * 3 / 2
 	small.resume()
 	learner.resume()
 	c.seals(10)
@@ -291,7 +288,7 @@ func TestANodeThatCannotHoldAPinSaysSoUntilThatEnds(t *testing.T) {
 			pin := c.pinNew(written...)
 			c.writeAtOnce(written, deleted)
 			c.seals(10)
-			c.maxShardBytes = smallBytes
+			c.maxShardBytes = tightBytes * 3 / 2
 			for _, p := range small {
 				if test.oldStore {
 					p.resume()
@@ -327,7 +324,7 @@ func TestSmallNodesCopyAPinThatTheyMadeThemselves(t *testing.T) {
 	l := shortWindow()
 	l.pageRecords, l.memoryBytes = 24, 64<<20
 	c := scenario(t, l)
-	c.restartNodes(smallBytes)
+	c.restartNodes(tightBytes * 3 / 2)
 	var written [][]byte
 	for all := longFences(120); c.outgrown == nil; written = all[:len(written)+12] {
 		c.writeAtOnce(all[len(written):][:12])
