@@ -69,7 +69,7 @@ Its caches still hold about 25 MB at their least. To give that up might let 4,09
 | 1 GiB, 10,000 writes a second in batches | 17,442, 16,830, 17,773 | 16,261, 17,026, 17,242 |
 | 128 MiB, 6,000 a second | 6,579, 7,200, 6,836 | 7,142, 6,830, 6,900 |
 
-The means differ by -3% and +1%, which is less than the runs of one program do. Nothing was refused.
+The means differ by -3% and +1%, which is less than the runs of one program do. Nothing was refused. A profile of a node under writes had none of its 118 samples in the account.
 
 ## What is not charged
 

@@ -48,7 +48,7 @@ It shows every time if all the servers are put on one core, under 3,000 writes a
 | Notices that waited for the loop took 34 MB, and counted for a quarter of that | They are charged to [the account](../one-account.md) at their decoded size. With memory to spare more may wait than before, and with none only one | `TestNoticesPileUpOnlyInFreeMemory` |
 | Readers of stored epochs took 18 MB, and counted for nothing | They are charged too, and take turns when memory is short | `TestTakersWaitInOrderAndNoneIsTooLarge` has the turns |
 | After faults, a node asked the sealers about several missed epochs at once, and kept every answer with all its shards and its encoded form: over 80 MB | It keeps only the shards that missed each. While memory is short, only one answer waits to be stored | None for its memory |
-| A replica counted 15 KiB, and held about 20 at rest and 30 in overload. Its part of the newest epochs was in no part of the budget | It counts 25 KiB. So 256 MiB hold about 3,400 replicas, and not 5,600 | `TestManyReplicasCountForTheirEpochs` |
+| A replica counted 15 KiB, and held about 20 at rest and 30 in overload. Its part of the newest epochs was in no part of the budget | It counts 25 KiB. So 256 MiB hold about 3,400 replicas of eight slots, and not 5,600 | `TestManyReplicasCountForTheirEpochs` |
 
 [The journal](../one-account.md#results) has what each gained. Go's limit is still soft, so [a starved process](starved-node-passes-its-budget.md) is held to its budget by a margin, and not by a proof.
 No sealer passed its budget in any of these runs, before or after. Nothing was changed for them but their ports and inboxes, so the earlier peaks of sealers are not explained.

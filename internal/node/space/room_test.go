@@ -119,19 +119,15 @@ func TestASplitWaitsUntilEveryMemberHasSetRoomAside(t *testing.T) {
 	}
 }
 
-// A node of 256 MiB gives its shards 82. With 4,096 replicas it passed its budget in overload (journal/one-account.md).
 func TestManyReplicasCountForTheirEpochs(t *testing.T) {
-	const scale = 32
-	r := newRig(t, nodetest.State(0, 2), 82<<20/scale)
-	for _, test := range []struct {
-		replicas int
-		fits     bool
-	}{{3072, true}, {4096, false}} {
-		for number := len(r.Shards.All()); number < test.replicas/scale; number++ {
-			r.Shards.Add(uint32(number))
-		}
-		if r.room.Review(); (r.room.OutgrownBytes() == 0) != test.fits {
-			t.Errorf("%d replicas are over their limit by %d bytes", test.replicas, scale*r.room.OutgrownBytes())
-		}
+	r := newRig(t, nodetest.State(0, 2), 1<<30)
+	r.room.Review()
+	aloneBytes := r.room.Weight(r.shard)
+	for number := range uint32(1000) {
+		r.Shards.Add(number)
+	}
+	r.Shards.Reorder()
+	if r.room.Review(); r.room.Weight(r.shard) != aloneBytes+epochsBytes {
+		t.Errorf("a replica weighs %d bytes among many, and %d alone", r.room.Weight(r.shard), aloneBytes)
 	}
 }
