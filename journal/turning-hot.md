@@ -72,7 +72,7 @@ This is one run of `019b64c0`, with six load machines for the hot shard. Its key
 So the start was cured, and two of our changes made what followed worse. Dozens of the caches were on hosts that took 20 to 65% of their time.
 
 **Shrinking hot reads' share as the jobs' lag grows** was meant for a gate that charges a cached read 60 us of the 180 to 320 that it costs. The lag would show the rest. But on such a host the jobs lag whatever the reads do, and over a hundred
-nodes held their readers back. Counting every such node as overrun also gave caches to six ordinary shards. Both rules are gone, and the gate still charges too little. The other shards' writes had never needed them: those were late at the members.
+nodes held their readers back. Counting every such node as overrun also gave caches to six ordinary shards. Both rules are now in [research/laggate](../research/laggate/README.md), and the gate still charges too little. The other shards' writes had never needed them: those were late at the members.
 
 **Leaving a cache only for one that answers within 10 ms** often found none, and the read then waited 0.8 s for a member. Once the caches are warm, any neighbour that is not silent will now do.
 
