@@ -41,7 +41,8 @@ func randomKey(random *rand.ChaCha8) []byte {
 }
 
 var full = sync.OnceValue(func() *fullWorld {
-	w := &fullWorld{world: newWorld("full", must(scheme.ShapeFor(fullShards, fullSlots)))}
+	// The published vectors have this shape, whichever a new registry would get.
+	w := &fullWorld{world: newWorld("full", scheme.Shape{Top: []int{32, 24, 16}, Lower: []int{16, 16, 16}})}
 	random := rand.NewChaCha8(seed("records"))
 	for range fullRecords {
 		w.keys = append(w.keys, randomKey(random))
