@@ -3,28 +3,20 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
+## Bugs: open (11)
 
 ### Broken promise
 
-- [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
-- [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
-- [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
-- [A volume that can never be copied whole keeps its purged values on disk](bugs/damaged-volume-keeps-purged-values.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
+- [One sealer's fast timer can be taken for a step of the clocks](bugs/fast-timer-lists-a-false-step.md)
+- [In shards of few slots, plain writes still slow the transactions that share no key with them](bugs/few-slots-slow-other-transactions.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
-- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
-- [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
-- [A read of many keys can fail later than its timeout](bugs/many-keys-outlast-the-read-timeout.md)
+- [A recovery from the bucket loses as much as the archive was behind](bugs/lagging-archive-widens-the-loss.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
-- [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
-- [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
-- [A shard comes back from an archive without its pinned epochs](bugs/rescued-shard-lacks-its-pins.md)
-- [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
+- [A keeper that has never had a mark can make the sealers wait for the operator](bugs/unmarked-keeper-needs-the-operator.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: limit (6)
@@ -58,7 +50,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (692)
+## Bugs: fixed (708)
 
 ### Lost data
 
@@ -161,6 +153,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
 - [Damage in different places on each member could lose a whole shard, though every record was sound on two disks](bugs/replayed-split-never-mends.md)
+- [A restarted archive forgot a late shard that had merged with another](bugs/restart-forgets-half-of-a-merged-shard.md)
 - [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
 - [An archive that returned within its hold ended that hold](bugs/returning-archive-ends-its-hold.md)
@@ -215,6 +208,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`watch --into --until E` succeeded while the copy held changes from after E](bugs/copy-is-past-until.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [A table file that was visibly cut short overwrote a value with its fragment](bugs/cut-table-seals-a-fragment.md)
+- [An archive whose index had lost a split said that a record was absent](bugs/damaged-index-misplaces-a-key.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
@@ -463,13 +457,17 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
+- [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Bursts of writes kept a small hold from ending before it had filled a disk](bugs/bursts-hide-a-hold-that-fills-a-disk.md)
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
 - [A contended key got two honest primaries banned, and the shard could then not leave the third](bugs/busy-key-bans-honest-primaries.md)
+- [A former holder that had become a cache did not prove its own old epochs](bugs/cache-hides-a-former-holders-epochs.md)
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
 - [After a node's clock stepped back, it asked no sealer until the clock had caught up](bugs/clock-step-silences-the-sealers.md)
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
+- [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
+- [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [A thousand readers of many keys took a node or an archive to twice its budget](bugs/crowd-of-large-reads-passes-budget.md)
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
@@ -479,6 +477,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If two pins need one damaged annex, the earlier is never mended, and its node never becomes ready](bugs/damaged-annex-keeps-pin-unmended.md)
 - [One damaged `deputy.pem` fails every renewal, and `join` then retires a healthy sealer for one that cannot start](bugs/damaged-deputy-spoils-certificates.md)
 - [A sealer whose root log was damaged was ready, and mended it only if somebody read it there](bugs/damaged-root-log-is-ready-and-unmended.md)
+- [A volume that can never be copied whole kept its purged values on disk](bugs/damaged-volume-keeps-purged-values.md)
 - [With a dead archive, short disks went on refusing puts](bugs/dead-archive-keeps-disks-full.md)
 - [Transactions that waited for a dead shard delayed writes under a kept prefix](bugs/dead-partner-delays-kept-writes.md)
 - [The deletion of the last folder that was set aside could stay unsynced](bugs/deleted-folder-stays-unsynced.md)
@@ -532,6 +531,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
+- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [A publisher on one of the registry's machines could not write to that machine's node](bugs/guard-refuses-a-machines-own-node.md)
 - [With very slow sealers, halved epochs starved transactions](bugs/halving-starves-transactions.md)
 - [With `--value-column value_hash`, `import` applied an ordinary watch's deletes and none of its puts](bugs/hash-import-applies-only-deletes.md)
@@ -539,6 +539,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
+- [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
 - [A node whose store hung stayed primary, and starved its shards of writes](bugs/hung-store-keeps-primaries.md)
 - [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
@@ -577,6 +578,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While an archive was down, nodes grew past their memory budget](bugs/long-hold-fills-memory.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
+- [A read of many keys can fail later than its timeout](bugs/many-keys-outlast-the-read-timeout.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
 - [A second of failed reads on every replica lost the request ids of the last cut](bugs/mended-step-loses-ids.md)
 - [Reads of one shard put its mirrors on nodes without room, whose own shards then refused puts](bugs/mirrors-fill-disks.md)
@@ -605,11 +607,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
+- [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
 - [Under a rate, a range's delete with an old config never got past a run of versions](bugs/paced-delete-stops-at-versions.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
 - [An archive that lacks a shard in some epoch can never be removed](bugs/partial-epochs-block-removal.md)
 - [The sound shards of an epoch that was both partial and damaged were not copied](bugs/partial-rotten-epochs-not-copied.md)
+- [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
 - [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)
 - [With the sealers paused, a watch within the window stopped at a split](bugs/paused-sealers-stop-a-watch.md)
 - [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
@@ -619,6 +623,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With a pin, added nodes do not end `memory_full`](bugs/pin-makes-added-nodes-useless.md)
 - [Without sealers, a refusal may not name who keeps a pin from before a split](bugs/pin-referrals-assume-rising-numbers.md)
 - [`pin` exited with 0 for an epoch that only a dead node might have](bugs/pin-rests-on-a-dead-holder.md)
+- [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [Nodes that were all at their limit of peers never gave a shard to a new node](bugs/planner-stops-at-limit-of-peers.md)
 - [A power cut soon after a machine's first start empties its keys, and the manual's steps do not bring it back](bugs/power-cut-empties-first-folder.md)
 - [After a power cut, nodes on sound disks reported damage](bugs/power-cut-reports-false-damage.md)
@@ -656,6 +661,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`DataDamaged` does not fire for damage that a start finds, if the run before had counted as much](bugs/repeated-damage-raises-no-alert.md)
 - [A member that was storing its replayed batches did not count as starting](bugs/replaying-member-is-not-starting.md)
 - [A node that has not heard of a new pin counts as a copy of it](bugs/report-from-before-a-pin-counts-as-a-copy.md)
+- [A shard came back from an archive without its pinned epochs](bugs/rescued-shard-lacks-its-pins.md)
 - [A restart between an attestation and a repair could lose the cut's request ids](bugs/restart-before-repair-loses-ids.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
 - [After a restart of all under load, nodes pass --memory by up to 71%](bugs/restart-passes-memory.md)
@@ -693,6 +699,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
+- [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
 - [An archive refused reads while its disk's writes hung](bugs/slow-writes-end-the-lease.md)
@@ -766,6 +773,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a slow link the write window grew until writes were late, and then collapsed](bugs/window-overshoots-a-slow-link.md)
 - [A client that required witnesses could read nothing from an archive that was cut off from the sealers](bugs/witnessed-reads-fail-at-a-lagging-archive.md)
 - [A node's window of writes grows while nothing is sealed](bugs/write-window-grows-without-seals.md)
+- [After a power cut, a Go client of a large registry reported writes minutes late, or never caught up](bugs/writes-hang-after-a-power-cut.md)
 - [A node whose clock is days out refuses valid credentials as `forbidden`, and keeps its primaries](bugs/wrong-clock-refuses-good-credentials.md)
 - [A stored version that agreed with itself, but was not the sealed one, counted as a copy of a pinned epoch for ever](bugs/wrong-pinned-cut-counts-as-a-copy.md)
 - [A half that shrank before its first report never merged](bugs/young-half-never-merges.md)
@@ -822,7 +830,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)
+- [Pages of their own for favoured parts](favoured-pages.md)
 - [Feeding many caches from busy members](feeding-caches.md)
+- [A node that is nearly full closes fewer batches](fewer-batches.md)
 - [The final checks](final-check.md)
 - [A registry starts once](first-start.md)
 - [What a nearly idle node pays](fixed-costs.md)
@@ -831,6 +841,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Raft among boots: the sealers' side of the keepers](founding.md)
 - [Reading through one URL](front.md)
 - [What a client makes of a proxy's replies, and where nodes may send it](fronts.md)
+- [Why recovery did not end at scale](full-recovery.md)
 - [The curve's work on full shards](full-shards.md)
 - [Toward 3 billion records](full-size.md)
 - [What a write still costs between its parsing and its fold](garbage-and-copies.md)
@@ -868,6 +879,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A newcomer's trial of the manual](newcomer.md)
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
+- [One account of memory](one-account.md)
 - [One commitment for all of a shard's offers](one-commitment.md)
 - [Running only one format](one-format.md)
 - [A hot shard's mirrors come in one wave](one-wave.md)
@@ -935,6 +947,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The page store's rival: heads as rows of Pebble](store-rivals.md)
 - [The store's second pass: sheets and places](store-speed.md)
 - [Workloads that are hard on a store, against v0.1.0](store-workloads.md)
+- [Strides for shards that are too slow to offer in one epoch](strides.md)
 - [One rule for replacing a primary](succession.md)
 - [A successor starts with its terms](successors-terms.md)
 - [Ordinary hosts](surroundings.md)
@@ -942,10 +955,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ten thousand nodes and more](ten-thousand-nodes.md)
 - [Curve work that waits for a reader](term-checks.md)
 - [When a little garbage is worth a fold](thin-garbage.md)
+- [Thirty thousand nodes](thirty-thousand-nodes.md)
 - [Trails: a keeper takes only marks that extend its own](trails.md)
 - [Transactions in the sealers and the clients](transaction-clients.md)
+- [What 10,000 transactions a second cost the leader](transactions-at-full-size.md)
 - [Transactions across shards](transactions.md)
 - [The transport, and giving a state machine its cores](transport.md)
+- [The first seconds of a hot shard](turning-hot.md)
 - [Which transactions the shards offer from a backlog](turns.md)
 - [A clock for the TypeScript tests](typescript-test-clock.md)
 - [Five failures of tests that nobody had explained](unexplained-failures.md)

@@ -1,6 +1,6 @@
 # A recovery from the bucket loses as much as the archive was behind
 State: open
-Kind: missed target
+Kind: broken promise
 Found by: [the drill](../handover.md#results), on cores that could not carry its load
 Test: `TestKnownTheBackupLacksAtMostFiveSecondsOfWrites`
 
