@@ -120,11 +120,12 @@ func nodesProve(t *testing.T, c *Cluster, pinned uint64, want map[string]string)
 
 func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
 	t.Parallel()
-	const numbers = 6
+	// The last number goes for certain only to a shard with twice the 64 records that its slots are meant for.
+	const numbers, enough = 6, 700
 	for name, since := range map[string]func(t *testing.T, c *Cluster){
 		"writes": func(*testing.T, *Cluster) {},
 		"splits": func(t *testing.T, c *Cluster) {
-			sealAll(t, c.Client, numbered("q/", 500))
+			sealAll(t, c.Client, numbered("q/", enough))
 			c.awaitShards(t, func(s *client.Status) bool { return s.Shards == numbers })
 		},
 		"merges": func(t *testing.T, c *Cluster) {
@@ -142,7 +143,7 @@ func TestShardsComeBackFromAnArchiveWithTheirPins(t *testing.T) {
 			})
 			records, shards := 8, 1
 			if name == "merges" { // A shard that has split since a pin absorbs none.
-				records, shards = 500, numbers
+				records, shards = enough, numbers
 			}
 			sealAll(t, c.Client, numbered("q/", records))
 			c.awaitShards(t, func(s *client.Status) bool { return s.Shards == shards })
