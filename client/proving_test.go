@@ -95,7 +95,8 @@ func TestAShardWithoutAQuorumGetsNoLaterDeadlineUntilItIsBack(t *testing.T) {
 	f.stopped = true
 	f.tick(t, 200*time.Millisecond)
 	f.nodes[0].set(faults{write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
-		if deadline := writes[0].Proof.Group.Deadline; f.beat < deadline+3 && len(slices.Compact(append(slices.Clone(f.deadlines), deadline))) == 1 {
+		// On a busy machine the beats may pass before four attempts have come.
+		if deadline := writes[0].Proof.Group.Deadline; (f.beat < deadline+3 || len(f.deadlines) < 4) && len(slices.Compact(append(slices.Clone(f.deadlines), deadline))) == 1 {
 			return []wire.Result{refusal(wire.NoQuorum)}
 		}
 		return apply()
