@@ -56,3 +56,4 @@ We also tried holding parts for four beats instead of four epochs, since a secon
 
 The aim was 0.4 of plain. The profile is flat: trying and applying parts takes 29% of the servers' CPU, and the curve 13%. Past the peak, one late round cuts the nodes' budgets,
 and 10 to 20% of the offers are made again because they needed a dropped one on their page. In a small state many offers share a page, so that should be rarer at the full size, where this has not been measured.
+[Later work](transactions-at-full-size.md) has newer figures, and [strides](strides.md) have replaced the rule for slow shards.

@@ -42,3 +42,22 @@ So liars can delay one seal in an hour.
 
 Making the offers had a map for the keys, one for the pages and one for the needs, and copied each part's write three times. It now numbers the keys once. That took a node's allocations from 1.96 to 1.58 GB in a run of 20 s, with its preload.
 In one pair of runs at 14,000 keys a second, that took the nodes from 80 to 63 µs a key, and the checks took the sealers from 11.6 to 8.0. Such runs vary by a sixth.
+
+## The peaks afterwards
+
+Three nodes and three sealers shared two cores (`scripts/kinds.sh`). A peak is the highest rate with at most 1% of acknowledgements late. The first machine has no IFMA, and ran all cells side by side, in three turns with the commit before all this.
+Its host took much of the first turn's time, so that no peak was found in it for either program. These are the other two, in keys a second.
+
+| | Plain | Transactions | Their share | Servers' µs for a key, at 11,000 | Kept history |
+|---|--:|--:|--:|--:|--:|
+| Before | 32,000, 32,000 | 13,000, at least 11,000 | 0.41, at least 0.34 | 133, 129 | At least 24,000 in both |
+| After | 32,000, 32,000 | 13,000, 14,000 | 0.41, 0.44 | 127, 130 | 16,000, 16,000 |
+
+So on that machine only the sealers gained, from 22 to 15 µs. Plain writes failed at 42,000, and where 36,000 was tried at that too, so the shares may be up to a quarter lower.
+On a busy machine with IFMA, plain writes held 56,000. Transactions held 16,000 in one ramp, as before, and at least 22,000 in another. That is 0.29 and 0.39.
+
+**Kept history was worse in both turns,** with 4 and 8% late at 20,000, and we did not find out why. Both programs filled their cores at that rate, and the later one took 103 µs a write against 88 and 94.
+We suspected [rounds that leave shards to the next](fewer-batches.md). On one core of the other machine, programs with and without those, and the earlier one, all gave out between 10,000 and 14,000.
+
+**What stands in the way.** At 22,000 the cores are 90% busy, and the profile is flat: 14% makes offers, 13% is the curve, and 18% the loops. A part is about one page's work, where a plain write shares its page with several.
+One stall near the peak makes a round late, which loses nearly all its transactions, since each needs four shards. With so little to spare the backlog then outlasts the run.

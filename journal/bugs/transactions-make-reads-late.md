@@ -12,3 +12,6 @@ Found by: the recovery benchmark
 
 **It has gone.** On the same ten nodes and six cores, at most 0.17% of any kind of request were late from 2,600 to 9,915 keys a second, and the mixed load had at most 0.04% up to 7,932. All ten of their cells
 in [the benchmark](../recovery-benchmark.md#after-the-redesigns) passed, at over twice the rate that had failed. We did not bisect it, so we cannot say which change ended it, and it has no test but `scripts/recovery.sh`.
+
+**Measured again.** Ten nodes and three sealers shared six cores, with 4,000, 7,000 and 10,000 keys a second and a read for every four (`NODES=10 READS=0.25 scripts/kinds.sh txn4`). In two runs the reads' p99 was 4 to 14 ms at every rate.
+In a third the host took about half of the machine's time, and it was 72 to 220 ms. No test can assert a time, so `scripts/recovery.sh`, which fails on late reads, remains the guard.
