@@ -52,7 +52,7 @@ Each failover then sent a frame on every stream, and cost every client 21 ms.
 - A stream hears only of the changes that concern its node.
 - A light backup logs an epoch with its next batch, which saves about half of its fsyncs.
 
-258 nodes on two cores showed the same collapse: 175 of 1,030 writes a second were sealed, and 99% late. Now 966 were, and 0.3% late, though 35% of the reads still were. That is one run each. The 10,080 have not been run again.
+258 nodes on two cores showed the same collapse: 175 of 1,030 writes a second were sealed, and 99% late. Now 966 were, and 0.3% late, though 35% of the reads still were. That is one run each. [The next entry](thirty-thousand-nodes.md) has 10,200 nodes and 30,000.
 
 ## Clients
 
