@@ -26,7 +26,7 @@ hedged to a neighbour that was as late, and then to a member. A member that answ
 | Change | Why | By itself |
 |---|---|---|
 | An overrun goes by the hot reads' share of the node's time, and is looked for every 80 ms for a second | The count of reads could not reach that of the writes | Not measured: one machine's nodes have few writes |
-| It needs 128 reads, and 2,048 on a node that has just started | After a power cut, backlogs gave 22 ordinary shards 120 caches each | Only in tests. With 256, members at 10% of a core got their caches after 0.7 s, and not 0.25 |
+| It needs 256 reads, at first 128, and 2,048 on a node that has just started | After a power cut, backlogs gave 22 ordinary shards 120 caches each | Only in tests. With 256, members at 10% of a core got their caches after 0.7 s, and not 0.25 |
 | A read leaves its cache only for one that is answering, and at the start not for 0.8 s. A member gets it after 0.8 s, or 2.5 s at the start, and two at a time. A cache whose page is on its way names no member | The cause above | With 17 caches and members at 10%, the members' proofs fell from 996 to 697 and the lost reads from 26,500 to 19,200. So few caches hardly have the fault |
 | Members send pages in key order, clients give each 64th of the keys its own turns, and caches fetch at once the stretches that the primary's readers were all over | In turns, every cache was ready only at the end. Reads that waited for one took all of a client's 2,048 turns | Together, at 14%: 9,000 of 10,000 reads a second were served after 1.5 s, and none was lost. The old program served next to none then, and lost 11,400. Both kept the limit only after 6.5 s |
 | Reads at named epochs share the adaptive window, and leave a member's queue. A member refers a read to its key's owner | Each stall opened 96 connections to each cache | Ten epochs at 25%: in time after 2.5 s, against 11.5 s and never. The machine was busier in those two |
@@ -77,6 +77,16 @@ nodes held their readers back. Counting every such node as overrun also gave cac
 **Leaving a cache only for one that answers within 10 ms** often found none, and the read then waited 0.8 s for a member. Once the caches are warm, any neighbour that is not silent will now do.
 
 A machine that is over 70% taken, by work or by its host, is now the last to be made a cache. We read those causes from the nodes' logs and from that 0.8 s, and did not separate them.
+
+**A second run, of `c9ce87ec`, was worse.** Reads were refused from 6 s on, and first had about 1% late at 58 s. It differed in more than the program: the first run's writes had split the hot keys into four shards,
+which had at least three members in common, and so twice the homes and more openings.
+
+- One of those members was full with hardly a read, and lost a fifth of its time to its host. Its batches fell from 34 a second to 21, and it lost its primaries after 40 s. The last caches had their pages after 6 s.
+- Two others answered 600 to 1,600 reads a second that had fallen back on them. They were never behind by the gate's 0.25 s, but those reads ran ahead of every job for the caches. The shrinking share had hidden that.
+  A member of a shard with many caches now serves none of its reads while it has any such job.
+- Seven ordinary shards got 128 caches each within 40 s, six of them in one second. An overrun now takes 256 reads, and half as many as the node's writes.
+
+Those two changes have only their tests, and two runs on four cores.
 
 ## A split
 

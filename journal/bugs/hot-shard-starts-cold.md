@@ -31,5 +31,5 @@ five clients' 50,000 reads a second keep their limit after 2 to 4 s, with member
 
 Test: `TestTheFirstReadsOfACrowdGoToTheirKeysOwners` shows a part of what is left. `TestTheFirstReadsOfNewCachesKeepTheirLimit` and `TestSlowMembersGetNoMoreWorkThanQuickOnes` have what is fixed.
 
-**What is left.** A crowd. Each of its clients begins at a member, then reads at random until it has the strips, and opens three connections to each cache. 60 clients recovered in 4.5 s, and 100 or 200 did not in 10 s.
+**What is left.** [Neither run of the full size](../turning-hot.md#at-the-full-size) has kept the limit after 4 s. And there is the crowd. Each of its clients begins at a member, then reads at random until it has the strips, and opens three connections to each cache. 60 clients recovered in 4.5 s, and 100 or 200 did not in 10 s.
 They all ran in one process, on cores that they filled, so we do not know how much of that is the registry's. While the copy is sent, `bench` also drops the reads beyond 20,000 in one process.

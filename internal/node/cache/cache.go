@@ -49,16 +49,17 @@ type Cache struct {
 	bases commitment.SlotBases
 
 	// These are shared with readers and jobs.
-	table     atomic.Pointer[[]*Shard]
-	byKey     atomic.Pointer[map[stateKey]*state]
-	values    longValues
-	age       atomic.Uint64 // in epochs
-	heldBytes atomic.Int64
-	counts    counters
-	inboxMu   sync.Mutex
-	inbox     []*waiter
-	waiters   atomic.Int64
-	behindAt  atomic.Int64 // see Behind
+	table          atomic.Pointer[[]*Shard]
+	byKey          atomic.Pointer[map[stateKey]*state]
+	values         longValues
+	age            atomic.Uint64 // in epochs
+	heldBytes      atomic.Int64
+	counts         counters
+	inboxMu        sync.Mutex
+	inbox          []*waiter
+	waiters        atomic.Int64
+	supplyingUntil atomic.Int64 // see Supplying
+	behindAt       atomic.Int64 // see Behind
 
 	epoch     uint64   // the newest
 	states    []*state // oldest first

@@ -18,6 +18,8 @@ import (
 const (
 	// A request that has waited for holdTime, for pages or for a job, is answered without them.
 	holdTime = 150 * time.Millisecond
+	// A home that has more to ask does so within about askGap.
+	askGap = 20 * time.Millisecond
 	// maxSupplying bounds the requests that are held or being answered. It is more than all the caches of a shard send one home.
 	maxSupplying = 512
 )
@@ -164,7 +166,11 @@ func (c *Cache) startSupply(in lane) {
 			behindAt = min(behindAt, busyAt+most)
 		}
 	}
-	c.behindAt.Store(int64(behindAt))
+	if c.behindAt.Store(int64(behindAt)); behindAt != never {
+		c.supplyingUntil.Store(int64(never))
+	} else if c.supplyingUntil.Load() == int64(never) {
+		c.supplyingUntil.Store(int64(c.env.Now() + askGap))
+	}
 }
 
 // putOff has an asker come again.
@@ -197,6 +203,9 @@ func (c *Cache) supplierFor(h *heldWant) (*supplier, *wire.SuppliedPages) {
 func (c *Cache) Behind() bool {
 	return c != nil && c.behindAt.Load() != int64(never) && int64(c.env.Now()) >= c.behindAt.Load()
 }
+
+// Supplying reports whether the node is at work on recent states for caches, or has just been. Any goroutine may call it, and on a nil Cache.
+func (c *Cache) Supplying() bool { return c != nil && int64(c.env.Now()) < c.supplyingUntil.Load() }
 
 // Sleep is the node's, for its readers.
 func (c *Cache) Sleep(d time.Duration) { c.env.Sleep(d) }

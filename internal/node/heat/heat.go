@@ -30,7 +30,7 @@ const (
 	overrunShare = 8
 	// It must also have had floodReads without cooling, which is more than its usual readers send at once after a stall.
 	// A node that starts has kept them waiting for all their patience, and meets that backlog until backlogTime after its checks.
-	floodReads, startingFloodReads = 128, 2048
+	floodReads, startingFloodReads = 256, 2048
 	backlogTime                    = 10 * time.Second
 )
 
@@ -180,7 +180,10 @@ func (h *Gauge) measure(taken uint64) {
 		h.held, share = h.crowded()
 	}
 	// Caches relieve a node only of shards that make much of its work.
-	overruns := func(reads float64) bool { return share*reads > overrunWork*allReads }
+	// A node that its host starves seems crowded by a few reads, so they must also be half as many as the writes that it takes.
+	overruns := func(reads float64) bool {
+		return share*reads > overrunWork*allReads && 2*reads > float64(taken-h.taken)
+	}
 	overrun, busy, flood := overruns(hotReads) || len(h.overrun) > 0 && h.held, 0.0, uint64(floodReads)
 	if h.starting() {
 		h.backlogUntil = now + backlogTime

@@ -44,17 +44,17 @@ func TestAShardOverrunsANodeOnlyIfItsReadsAreMuchOfTheWork(t *testing.T) {
 	reads, taken := &hotReads{hot: 1000}, uint64(0)
 	n, h := newGauge(t, reads)
 	for i, step := range []struct {
-		share    float64
-		others   uint64
-		reported int
-		overrun  bool
-	}{{1, 0, 0, false}, {0, 0, 1, false}, {0.1, 0, 1, false}, {0.6, 3000, 1, false}, {0.3, 200, 1, true}} {
-		n.Time, taken, reads.share, reads.others = n.Time+peers.PulseInterval, taken+2500, step.share, step.others
+		share          float64
+		others, writes uint64
+		reported       int
+		overrun        bool
+	}{{1, 0, 0, 0, false}, {0, 0, 0, 1, false}, {0.1, 0, 0, 1, false}, {0.6, 3000, 0, 1, false}, {1, 0, 2500, 1, false}, {0.3, 200, 1500, 1, true}} {
+		n.Time, taken, reads.share, reads.others = n.Time+peers.PulseInterval, taken+step.writes, step.share, step.others
 		if !h.Pulse(taken) || len(n.Session.Report().Heat) != step.reported || h.Overrun() != step.overrun {
 			t.Errorf("pulse %d, %+v: reported %+v; overrun: %v", i, step, n.Session.Report().Heat, h.Overrun())
 		}
 	}
-	if h.Pulse(taken) || h.TakeEpoch()[0] != 5000 {
+	if h.Pulse(taken) || h.TakeEpoch()[0] != 6000 {
 		t.Error("a pulse that came at once was measured")
 	}
 }
@@ -78,7 +78,7 @@ func TestASurgeIsReportedWithoutWaitingForPulses(t *testing.T) {
 		want  time.Duration
 	}{
 		{hotReads{hot: 1000, share: 1}, surgeGap},
-		{hotReads{hot: 30, share: 1}, 4 * surgeGap}, // The node is slow.
+		{hotReads{hot: 60, share: 1}, 4 * surgeGap}, // The node is slow.
 		{hotReads{hot: 1000, share: 1, starting: true}, 2 * surgeGap},
 		{hotReads{hot: 100, share: 1, starting: true}, time.Hour}, // That may be a backlog.
 		{hotReads{hot: 1000}, time.Hour},

@@ -77,8 +77,11 @@ func (s *Service) starvesCaches(h *holding) bool {
 		return false
 	}
 	holders := h.holders.Load()
-	// Clients leave the members alone once there are enough caches, so reads that still come can do without them.
-	return len(holders.Caches) > 0 && s.cfg.Cache.Behind() || wire.SparesMembers(len(holders.Caches), len(holders.Members)) && s.cfg.Gate.Holding()
+	if wire.SparesMembers(len(holders.Caches), len(holders.Members)) {
+		// Reads then come only because the caches are late, and would go ahead of the jobs that those wait for.
+		return s.cfg.Cache.Supplying() || s.cfg.Gate.Holding()
+	}
+	return len(holders.Caches) > 0 && s.cfg.Cache.Behind()
 }
 
 // A read gives way to its shard's caches for up to giveWayTime, and looks again after each giveWayStep.

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"fmt"
 	"math"
 	"runtime"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/priority"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A flood is some readers who obey refusals, beside jobs that are behind.
@@ -148,4 +150,14 @@ func TestCPUThatTheProcessUsedBeforeIsNoShareOfReads(t *testing.T) {
 			t.Errorf("a process that has done nothing since is taken to get %.1f cores", s.gate.got)
 		}
 	})
+}
+
+// A cached read costs a machine of the full size at least three times what it is charged, in the kernel and in its tunnel.
+func TestHotReadsLeaveTheJobsTheirShareWhateverTheyAreCharged(t *testing.T) {
+	const trueCost = 3
+	var shown error
+	if charged, _, _ := (flood{1, 1, 8, 1, machine.Batch, time.Millisecond, true}).run(t); trueCost*charged > 1-pressingShare {
+		shown = fmt.Errorf("beside a starved batch they were let in for %.2f of the core", trueCost*charged)
+	}
+	known.Bug(t, "hot-shard-delays-other-writes", shown)
 }

@@ -292,3 +292,22 @@ func TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary(t *testing.T) {
 	}
 	known.Bug(t, "hot-shard-unsteady-over-epochs", shown)
 }
+
+func TestAMembersOwnReadersWaitForAnyWorkThatItsCachesDo(t *testing.T) {
+	h, asked := newHotCluster(t, 6), false
+	h.readEverywhere()
+	primary := h.process(h.shard().Primary)
+	h.slowMembers(60 * time.Millisecond)
+	h.onSend = func(_, to wire.Peer, m wire.Message) {
+		_, wants := m.(*wire.WantPages)
+		asked = asked || wants && to == primary.ID
+	}
+	h.persist(h.newWrite(keyName(0)))
+	for !asked {
+		h.Run(time.Millisecond)
+	}
+	h.Run(10 * time.Millisecond)
+	if err := h.ask(primary, h.keyAt(h.epoch(), keyName(0))); referral(err) != h.shard().Caches[0] {
+		t.Errorf("while it opened a state for the homes it answered %v, want a referral to the key's owner", err)
+	}
+}
