@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (11)
+## Bugs: open (12)
 
 ### Broken promise
 
@@ -11,6 +11,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One sealer's fast timer can be taken for a step of the clocks](bugs/fast-timer-lists-a-false-step.md)
 - [In shards of few slots, plain writes still slow the transactions that share no key with them](bugs/few-slots-slow-other-transactions.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
+- [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [A recovery from the bucket loses as much as the archive was behind](bugs/lagging-archive-widens-the-loss.md)
@@ -50,7 +51,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (708)
+## Bugs: fixed (707)
 
 ### Lost data
 
@@ -539,7 +540,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
-- [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
 - [A node whose store hung stayed primary, and starved its shards of writes](bugs/hung-store-keeps-primaries.md)
 - [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
