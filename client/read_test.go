@@ -296,13 +296,14 @@ func TestMirrorsShareTheReads(t *testing.T) {
 	f.setAll(faults{lieOfMap: func(m *wire.Map) { m.Routes[0].Members, m.Routes[0].Caches = []wire.Peer{1, 2}, []wire.Peer{3} }})
 	c := f.client(client.Options{})
 	must(0, c.ReplaceMap(t.Context()))
-	from := map[string]bool{}
-	for range 80 {
+	// A busy machine makes a node stall, which rightly costs it its reads for a while.
+	from := map[string]int{}
+	for began, reads := time.Now(), 0; len(from) != 3 || slices.Min(slices.Collect(maps.Values(from))) <= reads/10; reads++ {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("the answers came from %v, want over a tenth from each of three nodes", from)
+		}
 		c.PretendEquallyNear()
-		from[wantValue(t, c, "apple", "red", client.Unchecked()).Node] = true
-	}
-	if len(from) != 3 {
-		t.Errorf("the answers came from %v, want three nodes", from)
+		from[wantValue(t, c, "apple", "red", client.Unchecked()).Node]++
 	}
 }
 
