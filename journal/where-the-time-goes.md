@@ -210,6 +210,13 @@ The percentiles are the medians of the load machines'. The collapse is gone, and
 After a power cut everywhere at 102,000 a second, every shard had a quorum in 46 s. **The writes did not recover in the 100 s that the load lasted:** 87% were late, while the servers were idle for 40% of the time and the load machines were full.
 So the clients kept that state up. No round had a wrong answer; two parts of twelve of the last had not been judged when the machines were given back.
 
+## The full size, with every fault
+
+These questions were written before the machines started.
+
+1. The clients and the lagging backups that prolonged a power cut have been mended, and so has a hot shard's start. Do the limits now return in 90 s and in 4 s, on 246 busy nodes of one core?
+2. What do 10,000 transactions a second cost sealers of two cores, and what is the highest rate of plain writes within the limits? Neither has been run at this size.
+
 ## What stands in the way
 
 - **The cores are half idle at the brief's load,** whose 240 machines are needed for their disks. Of the busy half, 40% is the tunnels and the kernel outside the nodes. A write costs eight times its floor, and [its profile is flat](writes-in-company.md).
