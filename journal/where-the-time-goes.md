@@ -210,12 +210,43 @@ The percentiles are the medians of the load machines'. The collapse is gone, and
 After a power cut everywhere at 102,000 a second, every shard had a quorum in 46 s. **The writes did not recover in the 100 s that the load lasted:** 87% were late, while the servers were idle for 40% of the time and the load machines were full.
 So the clients kept that state up. No round had a wrong answer; two parts of twelve of the last had not been judged when the machines were given back.
 
+**30,000 nodes** of `3f840d6a` ran on 150 machines of six cores, with seven sealers of eight and 24 load machines of six, each of which wrote to every shard. That is one run of 400 s at 226,800 offered writes a second.
+`init` took 35 s, and every shard had three copies about 25 s after the machines had their folders. Bare TCP handshakes were over 25 ms in 0.9% of tries.
+
+| Phase | Sealed a second | Late writes | The slowest write | Late reads |
+|---|--:|--:|--:|--:|
+| The first 30 s | 193,000 | 2 to 9% | 25 s | 18 to 30% |
+| The next minute | 204,000 | 0 to 0.4% | 18 s | 9 to 19% |
+| Eight machines are cut off for good | 204,000 | Up to 2%, and 0.15% refused for 10 s | 17 s | 12 to 14% |
+| A tenth of the nodes each vanish for 10 s, within a minute | 204,000 | 0.1 to 3% | 26 s | 9 to 16% |
+| A power cut everywhere | | Under 1% after about 55 s | 52 s | 5 to 11% after 75 s |
+
+No answer was wrong. Late reads followed the time that the hosts took from the load machines: the eight that lost at most 4% had 1.3 to 4.3% late, and the two that lost 39% had 64 and 75%.
+We fetched the servers' counters before they had been written out, so this run does not say how many cores the nodes used. [What was mended for it](thirty-thousand-nodes.md) has an entry of its own.
+
 ## The full size, with every fault
 
 These questions were written before the machines started.
 
 1. The clients and the lagging backups that prolonged a power cut have been mended, and so has a hot shard's start. Do the limits now return in 90 s and in 4 s, on 246 busy nodes of one core?
 2. What do 10,000 transactions a second cost sealers of two cores, and what is the highest rate of plain writes within the limits? Neither has been run at this size.
+
+The registry was made and filled by `9cfb1811`. Its key of 8,320 slices took 516 s. Fourteen load machines preloaded it in 479 to 687 s, where the limit is 110; the slowest had lost 16% of its time.
+Load machines that lost much time were swapped for spares between rounds, though the spares were often no better. Six more machines sent the hot load.
+
+**A first pass, on `019b64c0`,** one run of each row:
+
+| Phase | Took | Half, 90% and the last of the machines have the notice | Computing, sending, disk, stolen, idle | Why |
+|---|---|---|---|---|
+| 226,800 offered | 211,400 sealed a second; 1.5 and 2.3 s; 0.3% late. **17% of reads late** | 121, 274, 396 ms | 20, 22, 1, 11, 45% | The one load machine that lost 1% of its time had 0.4% late reads. Those that lost a quarter had 10 to 79% |
+| With a hot shard | All served from 2 s on. **6% stayed late** on load machines that had their cores | 113, 230, 411 ms | 23, 27, 1, 12, 37% | A quarter of the caches were on starved hosts |
+| With 10,000 transactions a second as well | **Collapse:** 94% of them refused, and 68% of plain writes late | 404, 580, 806 ms | 34, 35, 1, 14, 16% | The leading sealer |
+| A power cut everywhere, half a minute later | **6% of writes late 135 s after the start** | 340, 601, 872 ms | 39, 44, 1, 16, 0% | The checks got 3 to 17% of a core |
+| 10,000 transactions a second alone | **Collapse** within 6 to 14 s | 1,314, 1,403, 2,164 ms | 6, 9, 0, 7, 78% | The leading sealer |
+| 300,000 offered, for 45 s | 283,000 sealed; 4.6% late | | | |
+| 370,000 offered, for 45 s | 336,000 sealed; 7 to 10% late, and more on two starved load machines | | | |
+
+The plain write cost 285 us in the nodes. No judged round had a wrong answer.
 
 ## What stands in the way
 
