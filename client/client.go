@@ -39,7 +39,8 @@ type Options struct {
 	// KnownRoot is a signed root from an earlier run, as verify.SignedRoot.Bytes
 	// returns it. The client then accepts only roots of the same log.
 	KnownRoot []byte
-	// ReadTimeout bounds one read with its retries. One that needs many proofs gets it anew with each.
+	// ReadTimeout bounds one read with its retries.
+	// A range, or a GetMany of over 128 keys or 64 KiB, gets it anew with each proof.
 	// Its default is 20 s longer if witnesses are required. A large reply that
 	// was arriving when it ran out is asked for again, with fewer beside it.
 	// Beyond a few thousand, reads wait their turn, which counts only while their

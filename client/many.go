@@ -26,6 +26,8 @@ const (
 	partKeys = 128
 	// maxPartRequests is how many requests of one GetMany are under way at a time.
 	maxPartRequests = 32
+	// A call is large if it has more keys than one request, or once its proofs pass smallCallBytes. Only then do they renew its timeout.
+	smallCallBytes = 64 << 10
 )
 
 // Many holds the answers for a list of keys, all under one root.
@@ -96,7 +98,8 @@ type manyRead struct {
 	group *errgroup.Group
 	turns *semaphore.Weighted
 	// cuts is how often a request has been too large for the link.
-	cuts atomic.Uint64
+	cuts       atomic.Uint64
+	proofBytes atomic.Int64
 
 	mu sync.Mutex // held to add a part
 	Many
@@ -151,21 +154,25 @@ func (g *manyRead) prove(ctx context.Context, indexes []int, turns int64) error 
 	q.Shared = true
 	keys := verify.Part{Indexes: indexes}.Of(g.Keys)
 	body := codec.Append(nil, &httpwire.Keys{Keys: keys})
-	a := newAsk(g.read, c.asker.BulkPace, httpwire.PathKeys, &q, g.holders(keys[0]), func(_ context.Context, n *remote.Node, reply *httpwire.Parts) error {
-		rest, err := g.add(indexes, keys, reply)
-		if err != nil {
+	var rest []int
+	a := newAsk(g.read, c.asker.BulkPace, httpwire.PathKeys, &q, g.holders(keys[0]), func(_ context.Context, n *remote.Node, reply *httpwire.Parts) (err error) {
+		if rest, err = g.add(indexes, keys, reply); err != nil {
 			return remote.BadProof(n, err)
 		}
-		if g.patience.Renew(); !g.partial {
-			g.start(ctx, rest)
+		if len(g.Keys) > partKeys || g.proofBytes.Load() > smallCallBytes {
+			g.patience.Renew()
 		}
 		return nil
 	})
+	a.Prepares = true
 	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Parts, error) {
 		return remote.FetchBinary[httpwire.Parts](ctx, n, httpwire.PathKeys, q, body)
 	}
 	began := remote.Now() - g.patience.Spent()
 	err := a.Run(ctx, c.asker)
+	if err == nil && !g.partial {
+		g.start(ctx, rest)
+	}
 	if remote.CodeOf(err) == httpwire.Overloaded && turns < maxPartRequests && len(indexes) < len(g.Keys) {
 		// The load may be this call's own, so the request is put again with none beside it.
 		if g.patience.SpendSince(began); g.patience.Spent() < c.options.ReadTimeout {
@@ -207,6 +214,7 @@ func (g *manyRead) add(indexes []int, keys [][]byte, reply *httpwire.Parts) (res
 			part.Indexes[j], g.Answers[indexes[i]], rest[i] = indexes[i], answers[p][j], proven
 		}
 		g.Parts = append(g.Parts, part)
+		g.proofBytes.Add(int64(len(part.Proof)))
 	}
 	return slices.DeleteFunc(rest, func(i int) bool { return i == proven }), nil
 }

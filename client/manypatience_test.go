@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
@@ -39,5 +40,29 @@ func TestTheWaitForARootCountsTowardTheReadTimeout(t *testing.T) {
 				t.Errorf("got %v, want the timeout's error", err)
 			}
 		})
+	}
+}
+
+// The node proves only a request's first key, after over half the timeout. So the call must not live to see its second proof.
+// A slow machine only makes that later.
+func TestAPartialReplyDoesNotRenewASmallCallsTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	f := newFake(t, map[string]string{"a": "1", "b": "2"})
+	f.setAll(faults{pass: func(w http.ResponseWriter, r *http.Request, body []byte) {
+		if r.URL.Path == httpwire.PathKeys {
+			var reply httpwire.Parts
+			if err := codec.Decode(body, &reply); err != nil {
+				t.Error(err)
+			}
+			reply.Parts = reply.Parts[:1]
+			body = codec.Append(nil, &reply)
+			time.Sleep(timeout * 3 / 5)
+		}
+		_, _ = w.Write(body)
+	}})
+	_, err := f.client(client.Options{ReadTimeout: timeout}).GetMany(t.Context(), [][]byte{[]byte("a"), []byte("b")})
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v, want the timeout's error", err)
 	}
 }

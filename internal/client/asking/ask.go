@@ -78,7 +78,7 @@ type Ask[T any] struct {
 	sparing bool
 	// resumed says that the ask is being run again, since the process was stopped.
 	resumed bool
-	// Patience, unless nil, is that of the call. An answer renews it, unless the ask only Prepares the call's questions.
+	// Patience, unless nil, is that of the call. An answer renews it, unless the ask Prepares further questions, whose caller then decides.
 	Patience *Patience
 	Prepares bool
 	// Spent is how much of the read's time had passed before the ask began, apart from what Patience has counted.
