@@ -1,10 +1,12 @@
 package sealer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func TestPastEpochsKeepToTheBudget(t *testing.T) {
@@ -18,4 +20,16 @@ func TestPastEpochsKeepToTheBudget(t *testing.T) {
 			t.Errorf("with %d shards and %d MiB it keeps %d epochs, want %d", c.used, c.budgetMiB, got, c.want)
 		}
 	}
+}
+
+func TestKnownPastEpochsFitTheLeastBudget(t *testing.T) {
+	shards := slices.Repeat([]*ledger.Shard{{}}, 8192)
+	s := Sealer{ledger: &ledger.Ledger{State: ledger.State{Shards: shards}}}
+	config := Config{MemoryBytes: s.NeededBytes()}
+	pastBytes := int64(config.historyEpochs(shards) * len(shards) * (pastNumberBytes + pastRecordBytes))
+	var shown error
+	if all := workingBytes(shards) + pastBytes; all > config.MemoryBytes {
+		shown = fmt.Errorf("it starts with %d MiB, and by its own count takes %d", config.MemoryBytes>>20, all>>20)
+	}
+	known.Bug(t, "overload-passes-the-least-budget", shown)
 }

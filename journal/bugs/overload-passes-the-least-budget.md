@@ -1,7 +1,8 @@
 # Starved of CPU, nodes and sealers with thousands of shards pass their least budget
-State: fixed
+State: open
 Kind: broken promise
 Found by: a developer (a model), in [a long run at the least budgets](../least-budgets.md)
+Test: `TestKnownPastEpochsFitTheLeastBudget`
 
 **How it showed.** With 8,192 shards on too few cores, roots stalled for minutes. Nodes with 4,096 replicas and 240 MiB reached 337.
 
@@ -39,7 +40,7 @@ On six idle cores, with 7,000 writes a second and no reads of old epochs, sealer
 In one later run at 8,192 shards, on six cores of a busy machine, sealers of 256 MiB stayed under 240 MiB for two minutes. Then 83% of the writes were late or failed, and one reached 282 MiB.
 In another, on four shared cores, one reached 270 MiB, and 97% of the last writes were late or failed.
 
-## The fix
+## The fix for nodes
 
 It shows every time if all the servers are put on one core, under 3,000 writes a second. Nodes of 256 MiB with 4,915 replicas then reached 271 to 291 MiB.
 
@@ -54,3 +55,11 @@ It shows every time if all the servers are put on one core, under 3,000 writes a
 No sealer passed its budget in any of these runs, before or after. Nothing was changed for them but their ports and inboxes, so the earlier peaks of sealers are not explained.
 
 **Cost.** A node with between 3,400 and 5,600 replicas for each 256 MiB now refuses puts, and names the budget that it needs. With 4,915 it had refused a sixth of 500 writes a second as overloaded, and passed its budget without being starved.
+
+## What stays open
+
+Sealers of 256 MiB were seen at 270 to 282, and nothing that explains it has been changed. One cause shows by counting: a sealer of 8,192 shards starts with 160 MiB for its live data, and keeps 48 MiB of past epochs beyond that.
+Its log and its backlog are not charged to the account either. For nodes the fix is in part a refusal, and their fullest under faults was within 4% of the budget.
+
+`TestThousandsOfReplicasKeepToTheBudget` has the first test's load, and fails if any process passes its budget. It takes eight minutes, and runs only with `-least-budget`.
+In one run on two cores, with eight nodes, every process peaked at 230 to 232 MiB of 256. With five, which refuse puts, nodes reached 233 and sealers 208. That load has no faults.

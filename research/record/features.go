@@ -201,14 +201,22 @@ func (r *run) damagedStart(rng *rand.Rand) string {
 	rows, _ := filepath.Glob(victim.Data + "/pages/*.rows")
 	hints, _ := filepath.Glob(victim.Data + "/pages/*.hint")
 	spoiled := 0
-	for _, path := range slices.Concat(tables, rows, hints) {
-		if info, err := os.Stat(path); err == nil && info.Size() > 0 && rng.IntN(2) == 0 {
-			f, err := os.OpenFile(path, os.O_WRONLY, 0)
-			must(err)
-			must(second(f.WriteAt([]byte("spoiled!"), rng.Int64N(max(1, info.Size()-8)))))
-			must(f.Close())
-			spoiled++
+	spoil := func(paths []string, chosen func() bool) {
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil && info.Size() > 0 && chosen() {
+				f, err := os.OpenFile(path, os.O_WRONLY, 0)
+				must(err)
+				must(second(f.WriteAt([]byte("spoiled!"), rng.Int64N(max(1, info.Size()-8)))))
+				must(f.Close())
+				spoiled++
+				r.add(event{Kind: "op", Reason: "spoiled_" + filepath.Base(filepath.Dir(path))})
+			}
 		}
+	}
+	if spoil(slices.Concat(tables, rows, hints), func() bool { return rng.IntN(2) == 0 }); spoiled == 0 {
+		// A young store has few files, or none, and its records are in the write-ahead log.
+		logs, _ := filepath.Glob(victim.Data + "/wal/*")
+		spoil(slices.Concat(tables, rows, hints, logs), func() bool { return true })
 	}
 	r.start(r.others(away, r.nodes)...)
 	time.Sleep(between(rng, 2, 8))

@@ -31,7 +31,7 @@ var promises = []struct{ page, quote, kinds string }{
 	{"docs/cli.md", "If all its conditions hold, one root shows all its writes. Otherwise no root shows any", "half_txn txn_condition"},
 	{"docs/cli.md", "A key takes one transaction in each epoch", "txn_shares_key"},
 	{"docs/cli.md", "It is never superseded", "txn_superseded"},
-	{"docs/protocol.md", "Transactions so land while fsyncs take up to 1.5 s", "txns_starved"},
+	{"docs/protocol.md", "Transactions so land while fsyncs take under a second", "txns_starved"},
 	{"docs/cli.md", "It lists the range at the next epoch, and deletes each of those records", "stray_delete"},
 	{"docs/protocol.md", "the window, pins, leases, bans and deadlines all count beats", "too_many_seals fast_beats short_window"},
 	{"docs/protocol.md", "which is four beats and at least 8 s back, and never falls", "statement_went_back"},
