@@ -98,6 +98,25 @@ A node's own shards are about half of its batches' work, so they stay nearly in 
 
 The planner also left alone any node that had a recovering peer, since it might be sending copies. After a power cut every node has one. A peer that only has checks left no longer counts. That is tested in the planner's model, and was not run at scale.
 
+## The full size with these changes
+
+**It still misses the limit of 90 s.** This is one run of 019b64c0. The hot shard's load was on, and transactions had just overloaded the registry, so it is harder than the run before.
+
+| Seconds after the restart | 35 | 55 | 75 | 95 | 115 | 135 |
+|---|--:|--:|--:|--:|--:|--:|
+| Late writes, % | 81 | 87 | 52 | 24 | 13 | 5.9 |
+
+The slowest acknowledgement no longer grew without end. It reached 88 s, and was then about 50. A sealer took 0.8 cores after 70 s, where it had taken 0.5, and a tenth of that loaded past epochs.
+
+**The checks are short of CPU.** In the first minute the machines were 1% idle. The host took 16% of their time, and the kernel and the tunnels 26%.
+Four nodes were profiled after 30 s. Their checks had 3 to 17% of a core, and **60% of that was the first touch of the cache's memory.** The read port had 38% of what the nodes used, for reads, refusals and inquiries.
+The median node served 97 of its replicas after 100 s, and a twentieth of the nodes served under 30 even after 130 s. Lateness failed over 2,700 shards.
+
+Two things are left to try. Neither shows on one machine, where fresh memory is cheap and no tunnel carries the refusals.
+
+- **Keep no page while checks are urgent.** They would be over twice as fast. But each page is then read again, and writes find none in memory meanwhile.
+- **Send no readers to a cache that has no pages.** Three shards had over 100 caches each at the start, and one starting node had its first pages of them after 36 and 121 s. We did not count the reads that went there.
+
 ## What stands in the way
 
 - **A slow node's writes take up to 4.9 s,** where 3 are wanted. Its shards move after 8 to 10 s. A quicker failover would send their writes again, which costs as much, and would move 33 full shards for each hiccup.

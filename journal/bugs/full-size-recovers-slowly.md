@@ -26,5 +26,6 @@ the sealers kept their leader and nothing was lost. But the slowest write took 2
 With those gone, [the full size](../where-the-time-goes.md#the-full-size-again) had under 5% of its writes late after 145 s, but was not within the limits after 190.
 
 **Five states that kept themselves alive** were then [found and removed](../full-recovery.md), in the client, the backups and the planner.
+In [the next run](../full-recovery.md#the-full-size-with-these-changes) 6% of the writes were still late after 135 s, as the checks got little CPU.
 
 **What is left.** A replica is no copy until all its pages are hashed, so the slower machines have three copies over 30 s after their return. `TestKnownAFullNodeIsACopyAgainThirtySecondsAfterItsReturn` shows that in the simulation, with the measured times.
