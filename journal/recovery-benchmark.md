@@ -46,6 +46,20 @@ No cell had a wrong answer, a ban, or a failover in its judged stretch. The cell
 history's run, and was not watched in the first. We lost the message of the load that did not run. That cell passed alone on four cores, with 0.77%.
 So did all five of the history, one after another and at the same rate, with at most 0.1%. **Every cell has thus passed once, and three passes in three runs are still not shown.**
 
+## After the changes for the full size
+
+At 019b64c0, 13 cells of 14 passed, in one run each, and six were not run. They ran one after another on four cores of a busy machine, with their files in memory, so a restart found no cold cache.
+The rates are those of the table above. The peaks were not measured again. No cell had a wrong answer, a ban, or a failover in its judged stretch.
+
+| Load | Restart | Burst | Pause | Loss | Leader |
+|---|--:|--:|--:|--:|--:|
+| Plain | **1.75** | Not run | Not run | 0.36 | Not run |
+| Transactions | 0.03 | 0.07 | 0.01 | 0.02 | 0.02 |
+| History | 0 | Not run | Not run | 0 | Not run |
+| Mixed | 0.07 | 0.05 | 0.27 | 0.20 | 0.47 |
+
+We did not look into the cell that failed. The other plain one had 1.2% late before its trigger. The transactions' cells had 1.6 to 2.9% before theirs, and in the one that we opened those were reads.
+
 ## A first run, on starved cores
 
 One cell of 18 passed, in one run each, and two cells were not run. No answer was wrong in any.
