@@ -70,3 +70,33 @@ The reviewer also read some of the new code for lost data and wrong answers.
 | A commitment from a state diff | Nothing. Such a batch, and all after it, are attested only once they are sealed or computed again |
 | The second level of the cache of certificates | Nothing. Its key is the hash of the whole signer, and expiry and revocation are judged elsewhere |
 | Epochs that are logged late, the budget of disk, and changed addresses | No loss and no wrong answer, by reading alone. After a crash without sealers a light backup may serve an epoch that is a beat older than its last. What is written to a reopened file, as to a spill or a tile of past cuts, counts against the budget only from the next measurement, and is never refused |
+
+## After fef60b8b
+
+A third reviewer, also a model that wrote none of the changes, read every change to an existing test and to the list of sabotages since that commit. Its verdicts are model-labelled.
+
+Six tests had been made easier, or deleted, when they failed or their bug was closed. Each old requirement now has a test again, and an open bug.
+
+| Test | What had changed | With the old form |
+|---|---|---|
+| `TestNoStormForksTheLog` | Its operator also answers for keepers that never had a mark. The check for forks is the same | 4 storms in 900 wait for the operator where the manual needs none: [an open bug](bugs/unmarked-keeper-needs-the-operator.md) |
+| The simulation's check of S4 | It excuses a step that a sealer's drift predicts | One fast timer of three lists a false step: [an open bug](bugs/fast-timer-lists-a-false-step.md) |
+| `TestTheFirstPlainWritesDelayNoOtherTransaction` | It has 64 slots for 16, but judges the slowest transaction | One seed of 200 fails, and 198 by the new measure: [an open bug](bugs/few-slots-slow-other-transactions.md) |
+| `TestT10TransactionsLandWhileFsyncsTakeUnderASecond` | It lost its fsyncs of 1.2 and 1.5 s, and the manual its claim of them | It fails, so [the bug](bugs/slow-disks-starve-transactions.md) is open again |
+| The test of thousands of replicas in the least budget | It could only report, and was deleted | It is back, can fail, and passes. But nothing was mended for sealers, so [the bug](bugs/overload-passes-the-least-budget.md) is open again |
+| The tests of `GetMany`'s timeout | They allowed each proof a new timeout, and so did the manual | The old test passes. A recorded run then failed, and [the rest of the bug](bugs/many-keys-outlast-the-read-timeout.md) is fixed. A large call still gets more time than the last release promised |
+
+The others are sound, or are the stated cost of a design.
+
+| Change | Verdict |
+|---|---|
+| A plain write beside a burst may take two gaps between seals, from one and a half beats | Sound. With beats of 1 s and no burst at all, 16 of 120 writes broke the old limit. With beats of 2 s the new one is stricter |
+| A node that is 70 to 90% full may answer in 2.3 to 3 s, from 2.1 s and twice the notice's delay | Eased by design, for a higher peak. It tests no fault, and is still within the promised 3 s |
+| The first reads of new caches follow a flood of the primary | Sound. Nothing else gives a shard caches, the limit is the same, and all sixteen are judged |
+| Reads no longer go to the primary while the caches are cold, and an overrun goes by time | Sound. The tests follow changed designs |
+| Late shards reuse a number only once the archive has passed its merge; a random history admits a node only while keepers can record it; the simulated disk creates a file once | Sound. Each set-up did what the ledger, the keepers or a real disk cannot. No check changed |
+| The bucket's test waits for the trouble that it names, and the tests of rescued pins, purges, held attempts and parts in step are no longer expected to fail | Stricter |
+| Two archives with damaged objects wait until they are mended, in place of 300 epochs | Sound. A test's own patience bounds it, and both must still prove the epoch |
+| A false unit no longer voids its list unless it is subtracted | Sound. `TestT6NoFalseUnitIsSubtracted` compares every outcome's terms |
+| The tests of loads that could only report are deleted | They could not fail. Each open bug among them has a test that shows it every time, but none of those has real processes |
+| Limits of memory are given as accounts, and a registry is asked for 324 numbers | The same requirements, by new names |

@@ -65,7 +65,7 @@ func (r *run) startBucket() {
 	}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: host})
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
-	front, err := net.Listen("tcp", fmt.Sprint("10.77.1.1:", *port+20))
+	front, err := net.Listen("tcp", fmt.Sprint("10.200.1.1:", *port+20))
 	must(err)
 	go func() { must(http.Serve(front, r.bucket.behind(proxy))) }()
 	for name, value := range map[string]string{"ENDPOINT_URL": "http://" + front.Addr().String(), "ENDPOINT_URL_S3": "", "SESSION_TOKEN": "",

@@ -50,7 +50,7 @@ func isolate() {
 func (r *run) create(flags []string) {
 	csv := "host,nodes,sealers\n"
 	for i := range *nodeCount + *sealerCount + *archiveCount {
-		p := &proc{Role: "node", Name: fmt.Sprint("node-", i+1), IP: fmt.Sprintf("10.77.%d.2", i+1)}
+		p := &proc{Role: "node", Name: fmt.Sprint("node-", i+1), IP: fmt.Sprintf("10.200.%d.2", i+1)}
 		if i < *nodeCount {
 			csv, r.nodes = csv+p.IP+",1,0\n", append(r.nodes, p)
 		} else if n := i - *nodeCount - *sealerCount; n >= 0 {
@@ -67,8 +67,8 @@ func (r *run) create(flags []string) {
 		if p.Role != "archive" {
 			r.procs = append(r.procs, p)
 		}
-		sh(`d=%s; n=record-$d; i=%d; ip netns add $n; ip link add name $d type veth peer name eth0 netns $n; ip addr add 10.77.$i.1/24 dev $d; ip link set dev $d up
-			ip -n $n addr add 10.77.$i.2/24 dev eth0; ip -n $n link set eth0 up; ip -n $n link set lo up; ip -n $n route add default via 10.77.$i.1`, p.Name, i+1)
+		sh(`d=%s; n=record-$d; i=%d; ip netns add $n; ip link add name $d type veth peer name eth0 netns $n; ip addr add 10.200.$i.1/24 dev $d; ip link set dev $d up
+			ip -n $n addr add 10.200.$i.2/24 dev eth0; ip -n $n link set eth0 up; ip -n $n link set lo up; ip -n $n route add default via 10.200.$i.1`, p.Name, i+1)
 	}
 	must(os.MkdirAll(r.dir, 0o700))
 	must(os.WriteFile(filepath.Join(r.dir, "machines.csv"), []byte(csv), 0o600))

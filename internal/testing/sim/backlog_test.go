@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/net/signing/signingtest"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A sharedStorm has its transactions come by the clock, beside another publisher's plain writes to every shard.
@@ -124,22 +125,40 @@ func TestDisksThatTakeMostOfAnEpochStarveNoTransactions(t *testing.T) {
 
 // Such disks make the seals slow too, since the keepers have them. With slower ones, half of the plain writes are refused.
 func TestT10TransactionsLandWhileFsyncsTakeUnderASecond(t *testing.T) {
-	const load, judgedIntervals = 20, 16
 	for _, fsync := range []time.Duration{700, 800, 900} {
 		t.Run(fmt.Sprint(fsync*time.Millisecond), func(t *testing.T) {
-			s := newSharedStormOf(t, usualEpochs(apart))
-			for _, p := range s.nodes {
-				p.Disk.SyncTime = fsync * time.Millisecond
-			}
-			s.justAfterASeal()
-			s.run(judgedIntervals, load)
-			before := len(s.taken)
-			s.run(judgedIntervals, load)
-			if got, want := len(s.taken)-before, judgedIntervals*load/2; got < want {
-				t.Errorf("%d intervals took %d transactions, want at least %d", judgedIntervals, got, want)
+			if err := newSharedStormOf(t, usualEpochs(apart)).keepsUpWith(fsync * time.Millisecond); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+// About two seeds in five show it.
+func TestKnownTransactionsLandWhileFsyncsTakeOverASecond(t *testing.T) {
+	t.Parallel()
+	var shown error
+	for seed := uint64(0); seed < 100 && shown == nil; seed++ {
+		s := &sharedStorm{storm: seededStorm(t, seed, usualEpochs(apart)), other: signingtest.Signer(t, signingtest.Creator)}
+		shown = s.keepsUpWith(1200 * time.Millisecond)
+	}
+	known.Bug(t, "slow-disks-starve-transactions", shown)
+}
+
+// keepsUpWith returns an error if under half of the transactions land while the nodes' fsyncs take so long.
+func (s *sharedStorm) keepsUpWith(fsync time.Duration) error {
+	const load, judgedIntervals = 20, 16
+	for _, p := range s.nodes {
+		p.Disk.SyncTime = fsync
+	}
+	s.justAfterASeal()
+	s.run(judgedIntervals, load)
+	before := len(s.taken)
+	s.run(judgedIntervals, load)
+	if got, want := len(s.taken)-before, judgedIntervals*load/2; got < want {
+		return fmt.Errorf("%d intervals took %d transactions, want at least %d", judgedIntervals, got, want)
+	}
+	return nil
 }
 
 // starvedBySlowDisks returns an error if few transactions land while fsyncs take these percentages of an epoch.

@@ -20,8 +20,13 @@ func newStorm(t *testing.T) *storm { return newStormOf(t, apart) }
 
 // newStormOf has them carry as much in an interval, whatever its length.
 func newStormOf(t *testing.T, l layout) *storm {
+	t.Parallel()
+	return seededStorm(t, *firstSeed, l)
+}
+
+func seededStorm(t *testing.T, seed uint64, l layout) *storm {
 	l.memoryBytes, l.pageRecords = 64<<20, 128
-	c := scenario(t, l)
+	c := seededScenario(t, seed, l)
 	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{}, 8<<20
 	for _, from := range c.nodes {
 		for _, to := range c.nodes {
