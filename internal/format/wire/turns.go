@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/shardroot/shardroot/internal/format/codec"
+import (
+	"encoding/binary"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
 
 // This file holds how primaries and the leading sealer agree on which transactions to offer next (T10).
 // Only time depends on it.
@@ -85,7 +89,19 @@ type Turns struct {
 	Unchecked []uint32
 	// TimeFor is how much work the node's round had time for, going by when its offers came.
 	TimeFor uint32
+	// Shed is what the leader has no time for. It outlasts the next seal.
+	Shed Shed
 }
+
+// A Shed is a share of all transactions, in parts of ShedParts, that is refused (T11). It goes by
+// their fingerprints, so all shards refuse the same ones, and the others stay whole.
+type Shed uint16
+
+// ShedParts is what a Shed of everything would be.
+const ShedParts = 1 << 16
+
+// Has reports whether a transaction is among them.
+func (s Shed) Has(f Fingerprint) bool { return Shed(binary.BigEndian.Uint16(f[len(f)-2:])) < s }
 
 // A ForNode goes from the leading sealer to one node, by way of that node's home.
 type ForNode interface {
@@ -106,6 +122,7 @@ func (t *Turns) Walk(c *codec.C) {
 	c.Bool(&t.Crowded)
 	codec.Each(c, &t.Unchecked, codec.Uint[uint32])
 	codec.Uint(c, &t.TimeFor)
+	codec.Uint(c, &t.Shed)
 }
 
 func walkFingerprints(c *codec.C, list *[]Fingerprint) {

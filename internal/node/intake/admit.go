@@ -166,6 +166,9 @@ func (in *Intake) admitPart(p *replica.Part, busy wire.Reason, again bool) {
 	if p.PassedBy == 0 { // A primary must order what a backup with more memory has taken.
 		busy = cmp.Or(in.tooWide(p.Txn), busy)
 	}
+	if s != nil && s.Sheds(p) {
+		busy = cmp.Or(busy, wire.Overloaded)
+	}
 	if in.isAppeal(s, p.Ticket) {
 		if !in.isAhead(p.Txn.ID, busy) || !in.waitsForEpoch(readmission{part: p, again: again}, p.Txn.ID, size) {
 			in.appealed(Appeal{Shard: s, Part: p.Txn, Ticket: p.Ticket, Offered: true, Busy: busy})

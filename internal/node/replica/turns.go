@@ -31,13 +31,23 @@ const incompleteEpochs = 2
 type Turns struct {
 	Of   map[wire.Fingerprint]Turn
 	Full bool // the Called ones leave no room, here or at many other nodes
+	Shed wire.Shed
 }
 
-// SetTurns replaces the last turns. They must not be changed.
+// Sheds reports whether a part is to be refused, since the leading sealer has too many (T11). An appeal that was passed on never is.
+func (r *Replica) Sheds(p *Part) bool {
+	return p.PassedBy == 0 && r.parts.turns.Shed.Has(p.Txn.Fingerprint())
+}
+
+// SetTurns replaces the last turns, and refuses the waiting parts that they shed. They must not be changed.
 func (r *Replica) SetTurns(turns Turns) {
 	r.parts.turns = turns
 	for _, p := range r.parts.takeAll() {
-		r.parts.add(p)
+		if r.Sheds(p) {
+			r.host.Decide(p.Ticket, wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded})
+		} else {
+			r.parts.add(p)
+		}
 	}
 }
 

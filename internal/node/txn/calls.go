@@ -11,6 +11,9 @@ import (
 
 // This file tells the leading sealer which parts wait here, and takes its word on which to offer (T10).
 
+// shedEpochs is for how long a node goes on shedding without a word. It gets none after a round in which it had no parts.
+const shedEpochs = 4
+
 // ReportBacklog comes as the round begins, so the leader has it even if all the round's offers are late.
 func (f *Flow) ReportBacklog() {
 	f.cutoff = f.rounds.Cutoff(f.now())
@@ -61,8 +64,10 @@ func (f *Flow) renewCalls() {
 	if f.calls.Epoch == 0 {
 		return
 	}
-	if f.calls.Epoch < f.session.Epoch() {
+	if f.calls.Shed == 0 && f.calls.Epoch < f.session.Epoch() || f.calls.Epoch+shedEpochs < f.session.Epoch() {
 		f.calls = wire.Turns{}
+	} else if f.calls.Epoch < f.session.Epoch() {
+		f.calls = wire.Turns{Epoch: f.calls.Epoch, Shed: f.calls.Shed}
 	}
 	f.passCalls()
 }
@@ -85,7 +90,7 @@ func (f *Flow) passCalls() {
 	}
 	f.budget.Reserve(called, queued)
 	for _, s := range f.shards.All() {
-		s.SetTurns(replica.Turns{Of: of, Full: called >= room || m.Crowded})
+		s.SetTurns(replica.Turns{Of: of, Full: called >= room || m.Crowded, Shed: m.Shed})
 		f.Count(s)
 	}
 }

@@ -27,6 +27,7 @@ type turns struct {
 	incomplete map[wire.Fingerprint]bool // as the last round ended
 	// tooManyDropped says that the last seal had no time to subtract its dropped offers.
 	tooManyDropped bool
+	shed           wire.Shed
 }
 
 type backlog struct {
@@ -69,7 +70,8 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 	own := &backlog{Backlog: *m, heardAt: now}
 	own.Parts = slices.DeleteFunc(slices.Clone(m.Parts), func(p wire.WaitingPart) bool {
 		shard := s.Shard(p.Shard)
-		return shard == nil || shard.Primary != from || b.last.took(p.Fingerprint) // The node may have yet to apply that seal.
+		return shard == nil || shard.Primary != from || b.shed.Has(p.Fingerprint) ||
+			b.last.took(p.Fingerprint) // The node may have yet to apply that seal.
 	})
 	if before := b.backlogs[from]; before != nil && before.SitsOut(b.last.epoch) && m.SitsOut(b.last.epoch) {
 		own.heardAt = before.heardAt // Its round began before the last seal.
@@ -110,7 +112,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 			if p.InRound && !satOut && b.last.timely[p.Shard] {
 				own.timely += int(p.Work)
 			}
-			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
+			return b.shed.Has(p.Fingerprint) || b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
 		if own.Stride > 1 {
 			b.last.strides[node] = uint64(own.Stride)
@@ -168,7 +170,7 @@ func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call,
 			delete(b.backlogs, node)
 		}
 		timeFor, room := own.measure(b.last.readyAt[node], dueAt)
-		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, own, room}
+		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor), Shed: b.shed}, own, room}
 		calls = append(calls, call)
 		for i := range own.Parts {
 			p := &own.Parts[i]

@@ -73,6 +73,7 @@ func (p *Proposer) choose(seal *ledger.Seal) {
 
 // callTurns follows the proposal of a seal that was due at dueAt, so a node has its turns before the notice (T10).
 func (p *Proposer) callTurns(seal *ledger.Seal, dueAt time.Duration) {
+	p.offers.Limit(p.env.Cores(), min(len(p.ledger.Nodes), len(p.ledger.Shards)))
 	for _, call := range p.offers.Calls(seal, dueAt) {
 		p.config.SendToNode(call.Home, &call.Turns)
 	}
