@@ -57,3 +57,38 @@ We also tried holding parts for four beats instead of four epochs, since a secon
 The aim was 0.4 of plain. The profile is flat: trying and applying parts takes 29% of the servers' CPU, and the curve 13%. Past the peak, one late round cuts the nodes' budgets,
 and 10 to 20% of the offers are made again because they needed a dropped one on their page. In a small state many offers share a page, so that should be rarer at the full size, where this has not been measured.
 [Later work](transactions-at-full-size.md) has newer figures, and [strides](strides.md) have replaced the rule for slow shards.
+
+## The collapse at the full size
+
+At 8,192 shards, with 246 one-core nodes and two-core sealers, 10,000 transactions of four keys a second collapsed at `019b64c0`. These are the sums of 11 of the 14 load machines, which were offered 31,000 keys a second.
+
+| Seconds | 2 to 4 | 4 to 6 | 6 to 8 | 8 to 10 | 10 to 12 | 18 to 22 |
+|---|--:|--:|--:|--:|--:|--:|
+| Keys sealed a second | 25,216 | 21,030 | 14,570 | 4,920 | 282 | 0 |
+| A root's age when one client got it, ms | 488 | 578 | 658 | 970 | 671 | No root came |
+
+So the leader was short of time from the start, before any backlog. Then the backlog fed itself. In a profile of 12 s from the 22nd second on, the leader's loop spent 2.4 s on calling turns and 0.5 s on hearing backlogs.
+Both come before the seal leaves it. Followers campaign after 0.6 s of silence, and the leader changed five times in 25 s.
+
+We had guessed at a quadratic cost. There is none: it is a few lookups and a sort for each waiting part. But each node bounds only its own parts, and 246 idle nodes hold far more than one loop can go through.
+
+| Option | Result |
+|---|---|
+| Make the calls quicker, or move them off the loop | Not built. The backlog would still grow until the nodes' windows are full. Each then refuses other transactions than its partners do, and few stay whole |
+| Give each node a share of one limit | Not built, for the same reason. If each refuses half, one transaction in 16 is whole |
+| **The leader names a share of fingerprints that all shards refuse (T11)** | Built. What is taken is whole, and what is refused costs the leader nothing |
+
+The leader counts the waiting parts that are not shed, and scales the share that it admits to its limit. It cuts at once, and grows by the square root, since growth shows only two seals later.
+The limit is 10,240 parts for each core. That is half of the load above, which [costs the leader 900 ms](transactions-at-full-size.md) of each epoch.
+
+`BenchmarkCalls` hears 246 backlogs and calls their turns. The nodes in it go on listing what is shed, which real ones do not. These are three runs on a busy machine.
+
+| Waiting transactions | Without the limit, ms | With it |
+|---|--:|--:|
+| 10,000 | 14, 14, 15 | 10, 10, 9 |
+| 100,000 | 336, 374, 303 | 12, 12, 10 |
+
+Real processes ran once, on 16 nodes with the Go client, in a build whose limit was 600 parts. Of 1,200 keys a second, 588 were sealed over 20 s and none was wrong. Then 400 a second were all sealed in time.
+The client tries a refused part again until its patience ends, so a publisher sees the refusal only then.
+
+This bounds the leader's work, and does not make it cheaper. [What is left](bugs/leader-sheds-transactions.md) is open. Subtracting up to its bound also takes about 0.6 s of the loop, which may be what cost the first leader its place. We had no profile of that moment.

@@ -1,12 +1,14 @@
 package offers
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const (
@@ -81,6 +83,26 @@ func TestT11AFewNodesCannotHaveTransactionsShed(t *testing.T) {
 	if _, shed := c.seal(backlogs, true); shed != 0 {
 		t.Errorf("it sheds %d", shed)
 	}
+}
+
+func TestKnownTheLeaderTakesTenThousandTransactionsAnEpoch(t *testing.T) {
+	c := newCrowd()
+	var shown error
+	if _, shed := c.seal(c.backlogs(10_000), true); shed != 0 {
+		shown = fmt.Errorf("it sheds %d%%", 100*int(shed)/wire.ShedParts)
+	}
+	known.Bug(t, "leader-sheds-transactions", shown)
+}
+
+func TestKnownALightPublisherIsNotShed(t *testing.T) {
+	c := newCrowd()
+	backlogs, light := c.backlogs(50_000), wire.WaitingPart{Here: 1, Total: 1, Work: 1, Places: 1, Sender: 1}
+	backlogs[1].Parts = append(backlogs[1].Parts, light)
+	var shown error
+	if _, shed := c.seal(backlogs, true); shed.Has(light.Fingerprint) {
+		shown = errors.New("its only transaction is shed")
+	}
+	known.Bug(t, "leader-sheds-transactions", shown)
 }
 
 // BenchmarkCalls is what backlogs cost the leader's loop at each seal, even if the nodes go on listing what is shed.
