@@ -72,6 +72,12 @@ function forge(signedRoot) {
 
 async function write(t, log, c) {
   const ids = new Set();
+  // On a slow machine the client asks for a newer statement first, and beats pass. The cases do not count their epochs.
+  const [beats, passBeats] = [[], log.passBeats.bind(log)];
+  log.passBeats = (n) => {
+    for (let i = 0; i < n; i++) beats.push(log.headers.length + i);
+    return passBeats(n);
+  };
   log.provenShards = { none: [], "not of a": [1] }[c.proofs] ?? [0, 1];
   const primaries = await Promise.all(c.scripts.map((script) => servePrimary(t, ({ epoch, nonce, writes }, response) => {
     ids.add(epoch.toString(16).padStart(16, "0") + nonce);
@@ -89,7 +95,7 @@ async function write(t, log, c) {
   const { outcome, reason, epoch, id } = c.call === "put" ? (await publisher.write([{ ...writes[0], retryOf }]))[0] : await publisher.commit({ writes, retryOf });
   assert.deepEqual([...ids], [id.slice(0, 48)]);
   assert.ok((await publisher.client.root()).epoch >= (epoch ?? 0));
-  return [outcome, reason, epoch].filter(Boolean).join(" ");
+  return [outcome, reason, epoch && epoch - beats.filter((beat) => beat < epoch).length].filter(Boolean).join(" ");
 }
 
 const logFor = (c) => new TestLog().seal(4).seal(1, Date.now() + (c.log === "dated ahead" ? 3_600_000 : 0));

@@ -18,7 +18,14 @@ export const stamped = (status, body) => (status !== 200 && body?.error ? { epoc
  */
 export async function serve(answer) {
   const server = createServer(async (request, response) => {
-    const { status = 200, type = "application/json", headers, body } = await answer(new URL(request.url, "http://localhost"), request);
+    let reply;
+    try {
+      reply = await answer(new URL(request.url, "http://localhost"), request);
+    } catch (error) {
+      if (server.listening) throw error;
+      return; // Its test has ended, and with it any server that this one was asking.
+    }
+    const { status = 200, type = "application/json", headers, body } = reply;
     response.writeHead(status, { "Content-Type": type, "Access-Control-Allow-Origin": "*", ...headers });
     response.end(bytesOf(stamped(status, body)));
   });
