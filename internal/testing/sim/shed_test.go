@@ -60,19 +60,24 @@ func TestT11AllShardsRefuseTheSameTransactions(t *testing.T) {
 	}
 }
 
+// A part that was in no batch is refused with the turns, and not only when it is tried again.
 func TestT11ABacklogIsShedToo(t *testing.T) {
 	s := newStorm(t)
+	shed := s.shedHalf()
 	s.run(1, 1500)
 	s.seals(2)
-	shed, taken := s.shedHalf(), len(s.taken)
-	s.seals(2)
 	s.Run(s.interval / 4)
+	waiting := 0
 	for _, x := range s.underWay {
-		if shed.Has(x.Fingerprint()) && x.epoch == 0 && slices.Max(x.open) > 0 {
+		if x.epoch != 0 || slices.Max(x.open) == 0 {
+			continue
+		}
+		if waiting++; shed.Has(x.Fingerprint()) {
 			t.Fatalf("%v is shed, and still waits after %+v", x, x.answers)
 		}
 	}
-	if s.seals(4); len(s.taken) == taken {
-		t.Error("none of the others was taken")
+	taken := len(s.taken)
+	if s.seals(4); waiting == 0 || len(s.taken) == taken {
+		t.Errorf("%d others waited, and %d were then taken", waiting, len(s.taken)-taken)
 	}
 }
