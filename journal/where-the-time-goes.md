@@ -246,7 +246,7 @@ Load machines that lost much time were swapped for spares between rounds, though
 | 300,000 offered, for 45 s | 283,000 sealed; 4.6% late | | | |
 | 370,000 offered, for 45 s | 336,000 sealed; 7 to 10% late, and more on two starved load machines | | | |
 
-The plain write cost 285 us in the nodes. No judged round had a wrong answer.
+A plain write cost 305 us in the nodes, going by 229 of them. No judged round had a wrong answer.
 
 ## What stands in the way
 
