@@ -248,6 +248,13 @@ Load machines that lost much time were swapped for spares between rounds, though
 
 A plain write cost 305 us in the nodes, going by 229 of them. No judged round had a wrong answer.
 
+## 30,000 nodes again
+
+These questions were written before the machines started.
+
+1. How many cores do 30,000 nodes use at 200,000 writes a second? The first run lost that figure.
+2. Do reads keep their limit now that a client leaves slow machines, and with each load machine sending less?
+
 ## What stands in the way
 
 - **The cores are half idle at the brief's load,** whose 240 machines are needed for their disks. Of the busy half, 40% is the tunnels and the kernel outside the nodes. A write costs eight times its floor, and [its profile is flat](writes-in-company.md).
