@@ -86,7 +86,8 @@ which had at least three members in common, and so twice the homes and more open
   A member of a shard with many caches now serves none of its reads while it has any such job.
 - Seven ordinary shards got 128 caches each within 40 s, six of them in one second. An overrun now takes 256 reads, and half as many as the node's writes.
 
-Those two changes have only their tests, and two runs on four cores.
+**A third run, of `5369df44`, had those two changes and a newly loaded range.** It refused about 1% of the reads for 12 s. Three quarters were late at 4 s, a fifth at 10 s, and 11 to 16% for the other 30 s.
+That is still worse than the first run, and we did not find out why.
 
 ## A split
 

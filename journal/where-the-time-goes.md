@@ -208,7 +208,7 @@ These questions were written before the machines started.
 The percentiles are the medians of the load machines'. The collapse is gone, and no rate kept the limit on reads. The hosts took over a third of the time of a tenth of the machines.
 
 After a power cut everywhere at 102,000 a second, every shard had a quorum in 46 s. **The writes did not recover in the 100 s that the load lasted:** 87% were late, while the servers were idle for 40% of the time and the load machines were full.
-So the clients kept that state up. No round had a wrong answer; two parts of twelve of the last had not been judged when the machines were given back.
+So the clients kept that state up, and [have been mended](full-recovery.md). No round had a wrong answer; two parts of twelve of the last had not been judged when the machines were given back.
 
 **30,000 nodes** of `3f840d6a` ran on 150 machines of six cores, with seven sealers of eight and 24 load machines of six, each of which wrote to every shard. That is one run of 400 s at 226,800 offered writes a second.
 `init` took 35 s, and every shard had three copies about 25 s after the machines had their folders. Bare TCP handshakes were over 25 ms in 0.9% of tries.
@@ -247,6 +247,47 @@ Load machines that lost much time were swapped for spares between rounds, though
 | 370,000 offered, for 45 s | 336,000 sealed; 7 to 10% late, and more on two starved load machines | | | |
 
 A plain write cost 305 us in the nodes, going by 229 of them. No judged round had a wrong answer.
+
+**The whole sequence, on `c9ce87ec`.** The load began about 75 s after all servers had been cut off and started, and lasted 18 minutes. The hot load joined it after 90 s.
+Bare TCP handshakes were over 25 ms in 1.4% of tries, so the run says little about the limit on reads. The machines of the next section were added in the last five minutes.
+
+| Phase | Took | Limit | Half, 90% and the last of the machines have the notice | Computing, sending, disk, stolen, idle | Why the last were last |
+|---|---|--:|---|---|---|
+| The first 20 s | 3% of writes late | | | | Not found |
+| From 20 to 90 s | 212,000 sealed a second; 1.5 and 2.4 s; 1.0% late. Reads 4 and 20 ms; **8.5% late** | 0.55 and 1.05 s; 2 ms | 92, 164, 285 ms | 20, 22, 1, 9, 49% | 88% of the missed seals were on a tenth of the machines, which lost 16% of their time. The load machine that lost none had 0.4% late writes and 0.3% late reads |
+| CPU for each write | 298 us in the nodes | 38 us | | | |
+| The hot shard's start | **About 1% late only after 58 s** | 4 s | | | [Its keys had split into four shards](turning-hot.md#at-the-full-size), with one full member |
+| From 220 to 600 s, with the hot shard | 211,900 sealed; 0.3% late. **12% of reads and 14% of hot reads late** | | 108, 178, 306 ms | 23, 28, 1, 11, 37% | Starved load machines, and starved caches |
+| Twelve machines and the leading sealer are off for 60 s | **Up to 22% of writes late and 5% refused,** just after their return. Roots were at most 1.5 s apart. Three copies about 80 s after the return | | 133, 243, 496 ms | 31, 36, 1, 14, 18% | Up to 88 shards had no quorum |
+| Two machines are destroyed | **1 to 4% late,** and up to 0.9% refused. Their shards had three copies after about 105 s | | 116, 227, 484 ms | 30, 33, 1, 12, 25% | Copies on busy nodes |
+| A power cut everywhere | Under 6% of writes late 100 s after the start, and **3.8% after 130 s,** when the load ended | 15 s | 250, 470, 774 ms | 39, 43, 1, 16, 2% | Half of the nodes served 95% of their replicas after 95 s, and 90% after 135 s |
+
+Every part was judged, and no answer was wrong. The recorded history of the faults had 17,707 sealed writes, 1,482 transactions and 141,300 proofs, and no violation.
+The loss of twelve machines cost far more than in the earlier run, which had up to 2% late. We do not know why.
+
+**A last look, on `5369df44`,** began about 70 s after another restart.
+
+| Load | Result |
+|---|---|
+| 4,000 transactions a second alone, for 20 s | All sealed; 0.1% late |
+| 10,000 a second alone, for 25 s | About 3,600 sealed a second, and 28% of the outcomes so far were late or refused. There was no collapse. [The leader sheds the rest](bugs/leader-sheds-transactions.md) |
+| 226,800 plain writes, and a newly loaded hot range after 25 s | 1.3% of writes late. Hot reads: 75% late at 4 s, 20% at 10 s, and **11 to 16% for the other 30 s** |
+
+So the hot start was best on `019b64c0`, and the corrections since then have not been shown to help at this size. The three runs differ in their hot keys and their hosts.
+
+## 3,000 nodes again
+
+The question was whether 3,000 nodes now keep the limits at 40,000 writes a second, and regain them within 60 s of a power cut. We wrote it down only after the run.
+This is one run of `322e8b2a` on 100 machines of two cores, with five sealers and ten load machines of four.
+
+| | Result |
+|---|---|
+| 41,300 sealed a second | No late write in 70 s; 1.3 and 2.0 s. Reads 5 and 19 ms in the median of the load machines, but **6% late in all** |
+| Cores in the nodes | 34, where the release used 57. Idle, they used 10, which is 3.3 ms a second each |
+| Computing, sending, disk, stolen, idle | 12, 17, 3, 11, 57% |
+| The nodes lose power, and the sealers are killed | Writes were within their limit 31 s after the start. Reads were 1 to 5% late from then on |
+
+No answer was wrong.
 
 ## 30,000 nodes again
 

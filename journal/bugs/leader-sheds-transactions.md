@@ -1,4 +1,4 @@
-# Two-core sealers take half of 10,000 transactions a second, and refuse light publishers too
+# Two-core sealers take under half of 10,000 transactions a second, and refuse light publishers too
 State: open
 Kind: broken promise
 Found by: the full size, at `019b64c0`
@@ -12,6 +12,6 @@ Test: `TestKnownTheLeaderTakesTenThousandTransactionsAnEpoch`, `TestKnownALightP
 
 **What is left.**
 
-- That is about 5,000 such transactions a second on two cores. The limit is a constant from profiles, and is not timed as the leader runs.
+- At the full size, two cores sealed all of 4,000 such transactions a second, and about 3,600 of 10,000. The limit is a constant from profiles, and is not timed as the leader runs.
 - The share is the same for every publisher, so a heavy one has a light one's transactions refused. One that tries request ids until its fingerprints suit is never refused.
 - The first two seals of a sudden load, and those of a new leader, get all of it. They can still be late, and plain writes with them.
