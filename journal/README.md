@@ -3,10 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (15)
+## Bugs: open (16)
 
 ### Broken promise
 
+- [After machines are lost, writes are late while their shards are copied](bugs/copies-make-acknowledgements-late.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [One sealer's fast timer can be taken for a step of the clocks](bugs/fast-timer-lists-a-false-step.md)
 - [In shards of few slots, plain writes still slow the transactions that share no key with them](bugs/few-slots-slow-other-transactions.md)
@@ -54,7 +55,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (705)
+## Bugs: fixed (704)
 
 ### Lost data
 
@@ -471,7 +472,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
-- [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [A thousand readers of many keys took a node or an archive to twice its budget](bugs/crowd-of-large-reads-passes-budget.md)
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)

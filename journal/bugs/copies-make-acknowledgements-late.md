@@ -1,5 +1,5 @@
-# Copies after the loss of many machines make other writes late
-State: fixed
+# After machines are lost, writes are late while their shards are copied
+State: open
 Kind: broken promise
 Found by: the run at full size
 
@@ -18,9 +18,27 @@ Those pauses are gone. Both ends of a copy are now [upkeep](../scheduler.md), wh
 
 **Cost.** Copies take longer on busy nodes, by how much was not measured.
 
-**What was left.** To show that this is enough. On one machine under 1% were late, before and after, so that says nothing of the full size.
+**What was left then.** To show that this is enough. On one machine under 1% were late, before and after, so that says nothing of the full size.
 
 `TestCopiesMakeNoWriteLate` now has it in the simulation, and fails if batches wait for upkeep. Upkeep also [gives way to batches that are behind](../power-cut.md#the-order). The case on six nodes had no late write in two runs.
 
-**It is enough.** In [the last run of the full size](../where-the-time-goes.md#the-full-size-again), 12 machines were off and their 1,152 shards got learners. In the three stretches of 10 s after the last shard had its quorum back,
+**It seemed to be enough,** and the bug was closed with no further change. In [one run of the full size](../where-the-time-goes.md#the-full-size-again), 12 machines were off and their 1,152 shards got learners. In the three stretches of 10 s after the last shard had its quorum back,
 0.6, 0.4 and 0.3% of the acknowledgements were late, against 0.15 to 0.4% without a fault. Reads were later than usual meanwhile, at 5 to 9% against 2 to 5%.
+
+**It is not fixed.** A later run, of `c9ce87ec`, had 246 nodes of one core. They sealed 212,000 writes a second, and served a hot shard's 50,000 reads a second. The machines were 63% busy or stolen before the fault.
+
+| Fault | Late writes |
+|---|---|
+| None | 0.3% |
+| Two machines were destroyed | 1 to 4% while their shards were copied, which took about 105 s. Up to 0.9% were refused |
+| Twelve machines and the leading sealer were off for 60 s | The share grew to 14% while they were off, and to 22% just after they returned. It was under 3% about 50 s after their return |
+
+**One way in which it happens.** `TestKnownALostMachineMakesNoWriteLateBesideABusyOne` simulates six nodes, of which one takes a second for a batch. That time is chosen, and not measured.
+Once the planner has judged that node, the slowest write takes 1.9 s. Then another node is lost, and while its shards have learners 20% of the writes are late, at up to 3.6 s.
+Presumably a shard that has lost a member must wait for its slow one. The copies cost nothing in that test. After the learners had replaced the lost node, five minutes later, no write was late. Three seeds gave the same.
+Batches of 0.8, 0.9 and 1.1 s made 1.4 to 14% late after the loss, and none before it.
+
+**What did not show it.** We also had the simulation's jobs share their core, on equally busy nodes, and charged each copy's receiver 10 to 30 s in turns of 10 ms. Where the load kept the limit
+without a fault, it kept it during the copies too. That model left out the sender, the disk, the tunnels and the kernel, and was not kept.
+
+**What is left.** The cause at the full size is not known. It may be the wait for slow members, or the work of the copies, or both. No test has the refusals, or the rise after the machines' return.

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,12 @@ func (c *cluster) leadingSealer() *process {
 
 // slowestWrite sends a write to each shard ten times a second, around a fault, and
 // returns the longest that one waited. Like a client, it follows a change of primary.
-func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) (slowest time.Duration) {
+func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) time.Duration {
+	return slices.Max(c.writeTimes(4, faultAt, fault))
+}
+
+// writeTimes sends such writes for any number of beats, and returns how long each took.
+func (c *cluster) writeTimes(beats int, faultAt time.Duration, fault func()) (times []time.Duration) {
 	type sent struct {
 		*write
 		at         time.Duration
@@ -31,21 +37,22 @@ func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) (slowest tim
 		unanswered int // the attempts that were given up when the primary changed
 	}
 	var open []*sent
+	lasts := time.Duration(beats) * c.interval
 	c.seals(1)
 	c.After(c.interval+faultAt, fault)
-	for start, count := c.Now(), 0; c.Now() < start+4*c.interval || len(open) > 0; c.Run(100 * time.Millisecond) {
+	for start, count := c.Now(), 0; c.Now() < start+lasts || len(open) > 0; c.Run(100 * time.Millisecond) {
 		if c.Now() > start+patience {
 			c.t.Fatalf("%d writes are still open\n%s", len(open), c.describe())
 		}
 		for _, s := range c.current {
-			if count++; c.Now() < start+4*c.interval {
+			if count++; c.Now() < start+lasts {
 				open = append(open, &sent{write: c.newWrite(fmt.Append(s.Lo[:len(s.Lo):len(s.Lo)], "!", count)), at: c.Now()})
 			}
 		}
 		waiting := open[:0]
 		for _, w := range open {
-			slowest = max(slowest, c.Now()-w.at)
 			if w.answer.Epoch != 0 {
+				times = append(times, c.Now()-w.at)
 				continue
 			}
 			if s := shardOf(c.current, w.Key); s.Generation != w.generation || w.answers+w.unanswered >= w.attempts {
@@ -56,7 +63,7 @@ func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) (slowest tim
 		}
 		open = waiting
 	}
-	return slowest
+	return times
 }
 
 // Times are simulated. Without a fault the slowest write takes under 2 s.

@@ -87,6 +87,34 @@ func TestCopiesMakeNoWriteLate(t *testing.T) {
 	}
 }
 
+// One machine is so busy that a batch takes it a second. No write is late for that until another machine is lost.
+// The copies cost nothing here, so this does not show what they take from the batches.
+func TestKnownALostMachineMakesNoWriteLateBesideABusyOne(t *testing.T) {
+	const beats = 8
+	c := oneCoreNodes(t, churnLayout(6, 8))
+	c.putToEachShard()
+	lost, busy := c.nodes[0], c.nodes[1]
+	busy.BatchTime = time.Second
+	c.writeTimes(beats, 0, func() {}) // The planner has yet to judge it.
+	if got := slices.Max(c.writeTimes(beats, 0, func() {})); got > ackLimit {
+		t.Fatalf("without a fault the slowest write took %v", got)
+	}
+
+	lost.stop()
+	c.await("learners", func() bool {
+		return slices.ContainsFunc(c.current, func(s *ledger.Shard) bool {
+			return s != nil && len(s.Learners) > 0 && slices.Contains(s.Members, lost.ID)
+		})
+	})
+	times := c.writeTimes(beats, 0, func() {})
+	late := slices.DeleteFunc(slices.Clone(times), func(took time.Duration) bool { return took <= ackLimit })
+	var shown error
+	if len(late)*100 > len(times) {
+		shown = fmt.Errorf("%d of %d writes were late, and the slowest took %v", len(late), len(times), slices.Max(late))
+	}
+	known.Bug(t, "copies-make-acknowledgements-late", shown)
+}
+
 // The complaints about the first shard are lost until the others have their writes.
 func TestOnlyANodeWithTimeToSpareLeadsAShardAheadOfItsCheck(t *testing.T) {
 	for batchTime, ahead := range map[time.Duration]bool{0: true, 400 * time.Millisecond: false} {
