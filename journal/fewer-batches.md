@@ -2,7 +2,7 @@
 
 ## The problem
 
-The peak on six cores was to be 1.4 times that of the release, `3a833e14`, and was 1.1 to 1.2 times. We had believed that [the reads' tail](scheduler.md#what-stands-in-the-way-of-a-higher-peak) ended it.
+The peak on six cores was to be 1.4 times that of the release, `3a833e14`, and we believed it to be 1.1 to 1.2 times. [It ended at about the same as the release's.](#against-the-release) We had believed that [the reads' tail](scheduler.md#what-stands-in-the-way-of-a-higher-peak) ended it.
 We logged each late read and each collection on a quiet machine without AVX-512, in three runs with three clusters side by side. **The cores end it.** Reads had a p99 of 11 to 20 ms until the cores were about 95% busy, with one exception of 28 ms,
 and the late ones did not follow the collections. A write cost 112 to 143 us there.
 
@@ -77,8 +77,40 @@ Six nodes on three cores, which they used by about a third, lost one of their nu
 **The first round after a preload is dearer, but so is the release's.** Side by side, it took 94 us against 84 in the second round, and the release 102 against 88.
 In another pair of our own rounds, compactions and a hint file of the preloaded rows took 3 us of the difference, and new fixed-base tables 1. On the quiet machine five first rounds of six kept the limits, at 45,000 and 52,000 a second.
 
-**A crowd's reads are later than the release's because of its clients.** With 200 publishers in one process, a quarter of the reads between 40 and 120 ms after a seal took over 10 ms, and next to none at other times.
+**We blamed a crowd's late reads on its clients, which is [only a part of it](#against-the-release).** With 200 publishers in one process, a quarter of the reads between 40 and 120 ms after a seal took over 10 ms, and next to none at other times.
 That is when the clients check their answers' proofs. A reader in a process of its own had a p99 of 6.6 ms beside the crowd's 24. On dense nodes p99 was 21 and 20 ms against the release's 17 and 15, with both loads on one core, and we did not find out why.
+
+## Against the release
+
+**Every target for the peak and for a write's CPU time was missed.** `scripts/compare.sh` ran both programs side by side, on a machine of 32 cores without AVX-512. No run was repeated or left out, and no answer was wrong.
+The peak is of dd79440d. Its machine waited for its host for 31 to 79 CPU-seconds in each turn, where that of the table above waited for 2 at most. Each cell has us for a write, and the acknowledgements' p99 in seconds.
+
+| Offered | The release, three turns | Now |
+|--:|---|---|
+| 42,000 | 113, 2.76; 121, 2.76; 117, 2.76 | 119, 1.93; 124, 2.17; 121, 1.91 |
+| 46,200 | 137, 2.79; 136, 2.84; 130, 2.79 | 128, 2.35; 131, 2.45; 131, 2.45 |
+| 50,820 | **126, 4.07**; 126, 2.81; 111, 2.76 | 114, 2.31; 121, 2.52; 119, 2.38 |
+| 55,902 | Not run; **120, 3.23**; 116, 2.81 | **157, never; 138, never; 125, 3.17** |
+| 61,492 | Not run; not run; **114, 3.47** | Not run |
+
+So the peaks were 1.11, 1.01 and 0.92 times the release's. Fewer batches have won back what a seal each second cost, and no more. The earlier 1.1 to 1.2 was not borne out.
+This version also fails harder just past its peak: it refused writes at 55,902 in two turns, where the release was only late.
+
+| Rounds on one preload | Us for a write | Read p99, ms | Acknowledgements' p99, s |
+|---|---|---|---|
+| Crowd, the release | 246, 234, 210 | 15, 13, 11 | 2.79, 2.76, 2.81 |
+| 027db29b, beside it | 202, 272, 208 | 8, **1,115**, 20 | 2.19, **3.08**, 2.52 |
+| The same again | 207, 188, 190 | **98**, 8, 9 | 2.90, 2.17, 2.24 |
+| With the release's clients, beside that | 221, 251, 198 | **134, 234**, 7 | 2.87, **3.02**, 2.11 |
+| Dense, the release | 199, 195, 186 | 6, 6, 6 | 2.47, 2.38, 2.38 |
+| 027db29b | 215, 223, 201 | **26, 460**, 7 | 1.80, **3.23**, 1.80 |
+| One-core nodes with 25 writes a second for a shard, the release | 448, 417, 394 | 6, 6, 6 | 2.50, 2.38, 2.35 |
+| fc1fff16 | 553, 431, 411 | 23, 20, **26** | 1.82, 1.82, 1.82 |
+
+The crowd's rounds took 20 s, and the others 30 s. The machine of the last two rows waited for its host for 345 CPU-seconds in 389 s.
+
+**This version has stalls that the release has not, and we did not find what starts them.** The cores were 48 to 70% busy in those rounds. On overloaded cores of our own, two things kept such a state alive.
+Readers went to backups, which make leaves, so openings took 57 us a write where they take 16. Signatures took 38, probably because a busy node tells of no rest, and its crowd then sends each write alone again.
 
 ## Counted, and not built
 
