@@ -40,6 +40,7 @@ func (v *verdict) total() (n int) {
 // checkLog judges the history of one root log. Epochs order everything, so it needs no search.
 func checkLog(events []event) *verdict {
 	v := &verdict{found: map[string][]string{}, counts: map[string]int{}}
+	checkEpochs(events, v)
 	events = checkEchoes(events, v)
 	keys := map[string]*keyLog{}
 	logOf := func(k string) *keyLog {
@@ -88,14 +89,8 @@ func checkLog(events []event) *verdict {
 			if e.Asked != 0 {
 				v.counts["at_named_epoch"]++
 			}
-			if e.Asked != 0 && e.Epoch != e.Asked {
-				v.fail("wrong_epoch", "%.60q: asked for epoch %d, got %d", e.Key, e.Asked, e.Epoch)
-			}
 			if e.Note == "watch" || e.Note == "many" || e.Note == "http" {
 				v.counts[e.Note+"_answers"]++
-			}
-			if e.Epoch < e.Floor {
-				v.fail("went_back", "%.1f s: client %d's %s (%.40q) of %.60q was at epoch %d after %d", e.T0, e.Client, e.Kind, e.Note, e.Key, e.Epoch, e.Floor)
 			}
 			if e.Kind == "read" {
 				if e.Val == "" {
@@ -163,6 +158,20 @@ func checkLog(events []event) *verdict {
 	checkService(events, v)
 	checkStatements(events, v)
 	return v
+}
+
+// checkEpochs requires that each answer is of the epoch that was asked for, whatever its key.
+func checkEpochs(events []event, v *verdict) {
+	for _, e := range events {
+		if e.Kind == "read" || e.Kind == "range" {
+			if e.Asked != 0 && e.Epoch != e.Asked {
+				v.fail("wrong_epoch", "%.60q: asked for epoch %d, got %d", e.Key, e.Asked, e.Epoch)
+			}
+			if e.Epoch < e.Floor {
+				v.fail("went_back", "%.1f s: client %d's %s (%.40q) of %.60q was at epoch %d after %d", e.T0, e.Client, e.Kind, e.Note, e.Key, e.Epoch, e.Floor)
+			}
+		}
+	}
 }
 
 func mergeCalls(events []event, v *verdict) map[int64]*write {

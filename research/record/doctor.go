@@ -34,7 +34,10 @@ func doctor(clean []event) (missed int) {
 	echoed := func(e *event) bool {
 		return e.Kind == "history" && strings.Contains(e.Key, echoMark) && len(e.Records) > 0
 	}
-	read := func(e *event) bool { return e.Kind == "read" && e.Val != "" && !doubtful[e.Key] }
+	// The values of the echoes and of the versions have checks of their own.
+	read := func(e *event) bool {
+		return e.Kind == "read" && e.Val != "" && !doubtful[e.Key] && !strings.Contains(e.Key, echoMark) && !strings.HasPrefix(e.Key, keptPrefix)
+	}
 	// late moves an event to a calm time after the history.
 	end := clean[len(clean)-1].T1 + 100
 	late := func(change func(*event)) func(*event) {
@@ -73,6 +76,7 @@ func doctor(clean []event) (missed int) {
 		{"a write in an epoch already seen", "order", final, func(e *event) { e.Seen = e.Epoch }, false},
 		{"a range that omits a record", "lost_write", func(e *event) bool { return e.Kind == "range" && len(e.Records) > 20 }, func(e *event) { e.Records, e.Epoch, e.Asked, e.Root = e.Records[:1], 1<<30, 0, "" }, true},
 		{"an answer from another epoch", "wrong_epoch", read, func(e *event) { e.Asked = e.Epoch + 1 }, false},
+		{"an echo from another epoch", "wrong_epoch", read, func(e *event) { e.Key, e.Asked = keptPrefix+echoMark+"0", e.Epoch+1 }, true},
 		{"a read that goes back", "went_back", read, func(e *event) { e.Floor = e.Epoch + 1 }, false},
 		{"two roots of one epoch", "fork", kind("root"), func(e *event) { e.Root = "00" }, true},
 		{"a missing epoch", "gap", kind("root"), func(e *event) { e.Epoch += 1 << 12 }, true},

@@ -20,7 +20,7 @@ var promises = []struct{ page, quote, kinds string }{
 	{"README.md", "Every proof served verifies against the named epoch's root and matches that epoch's data", "bad_proof invented two_answers wrong_epoch bad_range"},
 	{"README.md", "A proof that you have saved verifies for ever", "bad_receipt"},
 	{"README.md", "A new root is sealed every 2 seconds, or every second while writes wait", "root_gap_calm no_offbeats"},
-	{"README.md", "Each write waits for a root. That takes under 2 s, or up to 3 s if it just misses one", "slow_write_calm failed_write_calm"},
+	{"README.md", "Each write waits for a root. That takes under 2 s, or up to 3 s if it just misses a root", "slow_write_calm failed_write_calm"},
 	{"README.md", "Nodes prove only the last five minutes", "failed_read_calm"},
 	{"docs/writes.md", "The write was not applied, and never will be", "refused_appeared applied_refused"},
 	{"docs/writes.md", "A later write to the same key landed in the same epoch", "two_winners superseded_by_nothing"},
