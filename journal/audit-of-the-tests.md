@@ -100,3 +100,4 @@ The others are sound, or are the stated cost of a design.
 | A false unit no longer voids its list unless it is subtracted | Sound. `TestT6NoFalseUnitIsSubtracted` compares every outcome's terms |
 | The tests of loads that could only report are deleted | They could not fail. Each open bug among them has a test that shows it every time, but none of those has real processes |
 | Limits of memory are given as accounts, and a registry is asked for 324 numbers | The same requirements, by new names |
+| Tests that failed on a starved machine: of a front's rate, of mirrors' shares, of a shard without a quorum, and of pins after splits | Sound. That of the front leaves out each read's first three refusals, and allows a sixth as many of the others. That of mirrors may read for longer, and wants a tenth from each |

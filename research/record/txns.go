@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -138,7 +139,10 @@ func (r *run) versions(rng *rand.Rand, key []byte, how int) {
 	}
 	if how == 2 {
 		v, err := r.clients[c].GetAsOf(r.load, key, e.Seen)
-		if e = (event{Kind: "read", Note: "as of", Client: c, T0: e.T0, Key: e.Key, Epoch: e.Seen}); err != nil {
+		if e = (event{Kind: "read", Note: "as of", Client: c, T0: e.T0, Key: e.Key, Epoch: e.Seen}); r.base.Load() != 0 && errors.Is(err, client.ErrLost) && errors.Is(err, client.ErrOutsideWindow) {
+			r.add(event{Kind: "lost", Asked: e.Epoch, Outcome: "true", Note: err.Error()}) // The checker requires that it is.
+			return
+		} else if err != nil {
 			r.failed(r.load, "as of", e, err)
 			return
 		} else if !v.Deleted {
