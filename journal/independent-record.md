@@ -45,7 +45,7 @@ In three rounds of eleven no cache answered for the hot shard within ten seconds
 | Lost no epoch in one hand-over, so three doctored records had nothing to spoil | The archives are paused before each |
 | Spoiled no file of a young store in the round for damage | It then spoils the write-ahead log too |
 | Checked only the values of the keys that repeat values, which hid four doctored records in one run | It checks their epochs too, and notices all 55 in that record |
-| Took the refusal of a read as of a lost epoch for a failed read, with the seed 48 | That refusal is promised. It must name an epoch that is lost |
+| Took the refusal of a read as of a lost epoch for a failed read, with the seed 48. A short run then showed the same for a history since one | That refusal is promised. It must name an epoch that is lost |
 
 ## By hand
 

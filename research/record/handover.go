@@ -144,6 +144,15 @@ func (r *run) askOfTheLost(base, lastSeen uint64) {
 	}
 }
 
+// refusedAsLost reports whether a read that named an epoch failed because a hand-over has undone that. The checker requires that one has.
+func (r *run) refusedAsLost(epoch uint64, err error) bool {
+	lost := r.base.Load() != 0 && errors.Is(err, client.ErrLost) && errors.Is(err, client.ErrOutsideWindow) && epoch != 0
+	if lost {
+		r.add(event{Kind: "lost", Asked: epoch, Outcome: "true", Note: err.Error()})
+	}
+	return lost
+}
+
 // checkReceipts checks each saved proof with the first config. After a hand-over, the new one must mark those of lost epochs.
 func (r *run) checkReceipts() {
 	offline, err := r.config.Verifier()

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -139,8 +138,7 @@ func (r *run) versions(rng *rand.Rand, key []byte, how int) {
 	}
 	if how == 2 {
 		v, err := r.clients[c].GetAsOf(r.load, key, e.Seen)
-		if e = (event{Kind: "read", Note: "as of", Client: c, T0: e.T0, Key: e.Key, Epoch: e.Seen}); r.base.Load() != 0 && errors.Is(err, client.ErrLost) && errors.Is(err, client.ErrOutsideWindow) {
-			r.add(event{Kind: "lost", Asked: e.Epoch, Outcome: "true", Note: err.Error()}) // The checker requires that it is.
+		if e = (event{Kind: "read", Note: "as of", Client: c, T0: e.T0, Key: e.Key, Epoch: e.Seen}); r.refusedAsLost(e.Epoch, err) {
 			return
 		} else if err != nil {
 			r.failed(r.load, "as of", e, err)
@@ -152,7 +150,9 @@ func (r *run) versions(rng *rand.Rand, key []byte, how int) {
 		return
 	}
 	for v, err := range r.clients[c].History(r.load, key, e.Seen, client.OnSegment(func(s *client.Segment) { e.Epoch, e.Root = s.Epoch, s.Root.String() })) {
-		if err != nil {
+		if r.refusedAsLost(e.Seen, err) {
+			return
+		} else if err != nil {
 			r.failed(r.load, "history", e, err)
 			return
 		}
