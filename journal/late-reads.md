@@ -173,3 +173,31 @@ Other traffic ran once, on 50b7fe4a, for 25 s at each rate, with three clusters 
 | `large-values` | 10,000; 20,000 | 27; 49 | 5, 5, 8; 8, 8, 10 |
 | `ascending` | 15,000; 30,000 | 14; 21 | 6, 7, 7; 10, 33, 8 |
 | `old-reads`, with as many reads | 15,000; 30,000 | 47; 80 | 10, 10, 12; 16, 18, 23 |
+
+## Stalls in the last comparison with the release
+
+In [the last comparison](../docs/performance.md#writes-and-reads), reads broke their limit in four of nine rounds of the crowd and in two of three dense ones, where those of 3a833e14 never did. The cores were half idle.
+**We did not find the cause of that difference, and changed nothing.** Smaller runs of 218cb19d on a shared machine showed two ways in which reads are late on such cores. The release showed signs of both, but was not logged.
+Our build logged slow requests, waits for an epoch, delays at the gate, slow advice on huge pages, and late timers.
+
+**A slow fsync can keep an epoch from one node, and its readers wait.** Three nodes and five sealers had three cores and 5,000 writes a second, for two rounds of 25 s. Every 25th sync of each thread was delayed by 1 s:
+
+    strace -f --seccomp-bpf -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=1s:when=25+25 shardroot dev ...
+
+| With delayed syncs | Stalls of reads | Late reads, % | Read p99, ms | Acknowledgements' p99, s |
+|---|--:|---|---|---|
+| 3a833e14 | 1 | 0.03, 0.28 | 3.9, 5.9 | 4.4, 4.4 |
+| 218cb19d | 4 | 0.29, 0.37 | 8.5, 7.9 | 2.9, 3.3 |
+
+In each of the four, requests to one node took 0.5 to 0.6 s, and that node logged their wait for an epoch that the client already had. `Root` keeps a root back for 0.5 s at most, which hides only half of such a delay.
+We suspect that the slow sync was that of the node's home sealer, whose notice then comes late. We did not trace that. A seal each second would give it twice as many chances as the release has.
+It fits the failed rounds, which had several clusters on one disk, and three of which had acknowledgements of about 3 s. But four stalls against one prove no difference, and no round here broke the limit for reads.
+The next step is to record the sealers' sync times in such a round, and then to see why a hedge does not save these reads sooner.
+
+**A crowd's load generator is busiest just after a seal.** With 500 publishers at 8,000 writes a second, it had two cores, and the servers two others. The three rounds had a read p99 of 148, 73 and 38 ms, and the release's, which were 20 s long in place of 30, had 27, 27 and 20.
+The late requests came in bursts just after seals, from all three nodes alike, and the nodes logged few slow ones. The generator's cores were full in such bursts, and its own timers up to 189 ms late.
+A third of its time then went to the publishers' replies, and a fifth to their next writes. Its collections took up to 0.2 s, and it touched fresh memory for the first seconds of a round.
+The failed rounds gave it nine cores, so this may be only the fault of a small rig.
+
+**The dense shape did not stall here.** Eight full shards at 6,000 writes a second had a read p99 of 7.5, 8.1 and 5.8 ms. Sixteen at 9,000 had no second above 19 ms in the 29 s that they ran.
+In the logs that we went through, the gate delayed no round of reads, and the slowest advice on a huge page took 18 ms.
