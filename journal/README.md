@@ -856,6 +856,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Why a hot shard began slowly](hot-start.md)
 - [Requests that were half understood](http-preconditions.md)
 - [The cost of HTTP](http.md)
+- [The independent record, with a bucket and a hand-over](independent-record.md)
 - [Taking a write in and passing it on](intake.md)
 - [Keepers: a few nodes record the end of the sealers' log](keepers.md)
 - [Every version of a key](kept-history.md)

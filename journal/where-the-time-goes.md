@@ -296,10 +296,26 @@ These questions were written before the machines started.
 1. How many cores do 30,000 nodes use at 200,000 writes a second? The first run lost that figure.
 2. Do reads keep their limit now that a client leaves slow machines, and with each load machine sending less?
 
+This is one run of `218cb19d` for 365 s, on machines as before, but with 40 load machines of four cores. Bare TCP handshakes were over 25 ms in 2.7% of tries, so it says little about the limit on reads.
+The hosts took 15% of the servers' time, and over a third of it from a tenth of them.
+
+| Phase | Sealed a second | Late writes | Late reads | Cores in the nodes | Computing, sending, disk, stolen, idle |
+|---|--:|--:|--:|--:|---|
+| From 30 to 85 s | 201,000 | 3.6%; 1.5 and 2.6 s in the median of the load machines | 14% | 235 | 18, 22, 5, 15, 40% |
+| Eight machines are cut off for good | 205,000 | 1.0% | 14% | 239 | 18, 22, 4, 15, 41% |
+| A tenth of the nodes come and go | 205,000 | 1.9% | 16% | Not counted, as processes ended | |
+| From 70 to 125 s after the start that followed a power cut | 203,000 | **11%,** with roots up to 5.4 s apart | 25% | 251 | 21, 22, 4, 14, 38% |
+
+1. **The nodes use 235 cores, where the target is 200,** and their machines about 360 with the kernel and the tunnels.
+2. **No.** This run was worse than the first in every phase, and it had not recovered from the power cut when the load ended. Its slowest write took 148 s.
+   Its hosts were worse too, but we did not part their effect from that of the program's changes, and we have no logs of its servers.
+
+Of the 40 parts, 39 had been judged when the machines were given back, and none had a wrong answer.
+
 ## What stands in the way
 
 - **The cores are half idle at the brief's load,** whose 240 machines are needed for their disks. Of the busy half, 40% is the tunnels and the kernel outside the nodes. A write costs eight times its floor, and [its profile is flat](writes-in-company.md).
-- **Hosts that steal a tenth of the time, and up to half of one machine's,** make most of the late reads and missed seals that are left.
-- **The last notice takes 0.4 s** on sealers of two cores.
-- **After a power cut the cores are full** for two minutes, with checks, cold pages and a load that does not wait.
-- **A small node costs more on these machines than at home.** [The cause of the 10,000 nodes' collapse](ten-thousand-nodes.md) was reproduced and removed on one machine, but they have not been run again.
+- **Hosts that steal a tenth of the time, and up to three quarters of one machine's,** make most of the late reads and missed seals. A load machine that lost nothing saw 0.3% late reads, in a run with 8.5% in all.
+- **The last notice takes 0.3 s** on sealers of two cores, and their leader takes only 4,000 transactions a second.
+- **After a power cut the cores are full** for a minute and a half, with checks, cold pages and a load that does not wait.
+- **A small node costs three times as much on these machines as at home,** even when idle. At 30,000 that alone is about 100 cores.
