@@ -55,3 +55,9 @@ The same registry then took 84 MB in large values, which split its shards while 
 The archive then [said that a record was absent](bugs/damaged-index-misplaces-a-key.md), with a proof that did not verify. No test had lost a split from an index.
 
 A purge followed, with a kill of the archive in its midst. The purged value left the disk 16 minutes later, and the undamaged shards stayed provable. Ten of those minutes are the archive's rest before it tries again what it has passed over.
+
+## A last run, which failed
+
+A second reader judged the recorder's handling of lost epochs to be as strict as before. Seed 48 was then run in full on `90450c91`, on four cores beside the test suite, and **it had one violation.**
+A write of one attempt, sent during the round in which a shard loses all its disks, ended as `unknown` after 96.3 s. The manual allows 54 s for the attempts and 42 s for the proof, which is 96.
+No answer was wrong. We did not find the cause or run the seed again, and the check is unchanged. It has no bug file yet, since no test shows it.
