@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 )
 
@@ -16,7 +17,7 @@ type Store interface {
 	Put(ctx context.Context, name string, body io.ReadSeeker) error
 	// Open returns an object's bytes. The error wraps fs.ErrNotExist only if the store is there, and lacks the object.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
-	// List returns what lies directly in a folder, which need not exist.
+	// List returns what lies directly in a folder, which need not exist. It returns all of that, or an error.
 	List(ctx context.Context, folder string) ([]Entry, error)
 	// Delete removes an object or an empty folder, if there is one.
 	Delete(ctx context.Context, name string) error
@@ -39,7 +40,12 @@ type Entry struct {
 	Modified time.Time // by the store's clock
 }
 
+// A request that fails shows one of three things. The object is absent (fs.ErrNotExist), it is there but ErrUnreadable,
+// or the bucket has a fault that says nothing of any object (MayPass).
 var (
+	// ErrUnreadable means that the server keeps failing to give one object, while it gives others. Store that object again,
+	// or do without it as if it were damaged. It may yet come back, so this never justifies a deletion.
+	ErrUnreadable = errors.New("the server cannot read the object")
 	// ErrSilent is a bucket's fault. It says nothing of the objects, so try again later.
 	ErrSilent = errors.New("does not answer")
 	// ErrRefused is the same for a bucket that answers with an error.
@@ -49,6 +55,12 @@ var (
 	// ErrTooLarge means that an object has more bytes than its reader allows.
 	ErrTooLarge = errors.New("the object is too large")
 )
+
+// IsLost reports whether an error shows that an object is absent or unreadable.
+func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrUnreadable) }
+
+// MayPass reports whether an error is a fault of the bucket as a whole, from which nothing follows about its objects.
+func MayPass(err error) bool { return errors.Is(err, ErrSilent) || errors.Is(err, ErrRefused) }
 
 // Get returns an object of at most so many bytes.
 func Get(ctx context.Context, s Store, name string, mostBytes int64) ([]byte, error) {

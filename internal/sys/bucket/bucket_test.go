@@ -117,11 +117,11 @@ func TestABucketsFaultsAreRetriedOrNamed(t *testing.T) {
 
 	s, err := bucket.NewS3(server.Place("p"), nil)
 	must(t, err)
-	server.Inject(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		fmt.Fprint(w, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")
-	})
-	if entries, err := s.List(t.Context(), ""); err == nil {
-		t.Errorf("a listing that was cut short gave %v", entries)
+	for _, page := range []string{"", "<html><body>Back soon</body></html>", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"} {
+		server.Inject(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { fmt.Fprint(w, page) })
+		if entries, err := s.List(t.Context(), ""); !bucket.MayPass(err) {
+			t.Errorf("the page %q gave %v and %v", page, entries, err)
+		}
 	}
 	server.Inject(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		buckettest.Refuse(w, http.StatusNotFound, "NoSuchBucket", "")

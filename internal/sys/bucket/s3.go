@@ -36,7 +36,12 @@ type S3 struct {
 	client       *s3.Client
 	url          string
 	name, prefix string
+	onOutage     func(error)
 }
+
+// WaitOutOutages is for a command, whose work would be lost with one failed request. Call it before the first.
+// say is told of each outage.
+func (s *S3) WaitOutOutages(say func(error)) { s.onOutage = say }
 
 // NewS3 sends nothing yet. credential, unless nil, is asked before each request for one that replaces p's.
 func NewS3(p Place, credential func() Place) (*S3, error) {
@@ -69,7 +74,7 @@ func NewS3(p Place, credential func() Place) (*S3, error) {
 	if p.Endpoint != "" {
 		options.BaseEndpoint, options.UsePathStyle = &p.Endpoint, true
 	}
-	return &S3{s3.New(options), strings.TrimSuffix(p.URL, "/"), name, prefix}, nil
+	return &S3{s3.New(options), strings.TrimSuffix(p.URL, "/"), name, prefix, nil}, nil
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -152,6 +157,8 @@ func (s *S3) put(ctx context.Context, name string, data io.ReadSeeker, ifNoneMat
 	})
 	if refusal, ok := errors.AsType[smithy.APIError](err); ok && (refusal.ErrorCode() == "PreconditionFailed" || refusal.ErrorCode() == "ConditionalRequestConflict") {
 		return fmt.Errorf("%s in %v: %w", name, s, ErrExists)
+	} else if ok && ifNoneMatch != nil && refusal.ErrorCode() == "NotImplemented" {
+		return fmt.Errorf("%v %w conditional puts: %w", s, ErrRefused, errors.ErrUnsupported)
 	}
 	return s.failed("a put", err)
 }
@@ -189,6 +196,9 @@ func (s *S3) List(ctx context.Context, folder string) (entries []Entry, _ error)
 		page, err := s.client.ListObjectsV2(ctx, request)
 		if err != nil {
 			return nil, s.failed("a listing", err)
+		} else if page.IsTruncated == nil {
+			// The library takes an empty body, or any other page of XML, for a listing of nothing.
+			return nil, fmt.Errorf("%v %w to a listing: the reply is not one", s, ErrSilent)
 		}
 		for _, o := range page.Contents {
 			// Consoles make an empty object to stand for a folder.
