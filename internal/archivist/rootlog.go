@@ -13,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file backs up the whole root log, and looks out for the hand-over that ends it.
+// This file backs up the whole root log.
 
 // rootsBeats is the rest between two looks. The segments have the roots since the last.
 const rootsBeats = 30
@@ -130,23 +130,4 @@ func (b *rootsBackup) storeRun(ctx context.Context, epochs wire.Epochs, rest []w
 	}
 	b.blocks[name] = epochs
 	return nil
-}
-
-// watchForHandover tells the process, again and again, once a restore has ended this archive's root log (B12).
-func (a *Archive) watchForHandover(ctx context.Context) {
-	for warnings := newWarnings(); a.cfg.HandedOver != nil; {
-		key, rest := a.key.Load(), rootsBeats*a.cfg.Settings.EpochInterval
-		if _, later, err := objects.Handover(ctx, a.shelf.Home(), key, key.Log()); err == nil {
-			warnings.Do(func() {
-				a.cfg.Log.Error("the registry has been restored elsewhere, and all that this cluster seals is lost: stop it", "log", later.Log())
-			})
-			a.cfg.HandedOver(later)
-			rest = a.cfg.Settings.EpochInterval
-		} else if errors.Is(err, objects.ErrDamaged) {
-			warnings.Do(func() { a.cfg.Log.Error("the backup has a hand-over that this archive cannot follow", "err", err) })
-		}
-		if !wait.For(ctx, rest) {
-			return
-		}
-	}
 }

@@ -52,6 +52,11 @@ func readyCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for _, p := range folders {
+				if err := p.CheckLog(); err != nil {
+					return err
+				}
+			}
 			if err := awaitReady(cmd.Context(), folders, time.Now().Add(timeout), probeOthers); err != nil {
 				return err
 			}

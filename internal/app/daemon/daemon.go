@@ -67,6 +67,9 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		options.Log.Warn("a file could not be synced", "err", err)
 	}
 	p := &process{Process: folder, Options: options}
+	if err := p.stopIfEnded(); err != nil {
+		return err
+	}
 	p.Resources = p.orShare(folder, aloneShare)
 	p.claims = p.openAccount()
 	held, err := p.lock(ctx)

@@ -17,7 +17,6 @@ import (
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
-	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -143,8 +142,8 @@ func (p *process) host(ctx context.Context, visitor *x509.Certificate, request w
 		return nil, wire.Failf(wire.Denied, "%v does not answer this visitor's %T", p.Self.ID, request)
 	}
 	err := p.env.seated(p.gate.seats.Hear(introduction))
-	if errors.Is(err, seating.ErrHandedOver) && p.Self.ID.IsSealer() {
-		p.stopAfterHandover()
+	if err != nil && p.Self.ID.IsSealer() {
+		p.judgeHandover(introduction.RegistryKey, visitor)
 	}
 	if seats := p.gate.seats; !seats.Convinces(introduction) && seats.Introduction() != nil && !seats.Unconfirmed() {
 		return seats.Introduction(), nil

@@ -77,7 +77,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Outcomes: n.Outcomes(), RoundGap: p.Settings.SealGap(),
 		Replies: p.claims.replies, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
-		Stuck: func() bool { return n.Status().Stuck }, Reach: p.env.reach.Load,
+		Stuck: func() bool { return n.Status().Stuck }, Reach: p.env.reach.Load, Handover: p.meetHandovers(ctx),
 		Metrics: func() []api.Metric {
 			serving := api.Metric{Name: "serving_seconds", Help: "Time since this start opened the node's disk.", Value: time.Since(opened).Seconds()}
 			return slices.Concat(p.metrics(), p.hostMetrics(disk), p.env.jobMetrics(), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()), []api.Metric{serving})
@@ -99,9 +99,6 @@ func (p *process) keepPast(ctx context.Context, service *reads.Service) {
 }
 
 func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler, error) {
-	if p.IsHandedOver() {
-		p.stopAfterHandover()
-	}
 	signer, err := p.Signer()
 	if err != nil {
 		return nil, nil, err

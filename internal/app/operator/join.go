@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file is what a machine asks of the sealers for itself.
@@ -67,7 +68,7 @@ func JoinAt(ctx context.Context, invitation *Invitation, machineDir, host string
 }
 
 func join(ctx context.Context, invitation *Invitation, machineDir, host string, request *wire.JoinRequest) (*registry.Process, error) {
-	applicant, err := registry.Apply(machineDir, invitation.Digest())
+	applicant, err := registry.Apply(machineDir, invitation.Digest(), verify.LogOf(invitation.Epoch))
 	if err != nil {
 		return nil, err
 	} else if applicant.Joined != nil {

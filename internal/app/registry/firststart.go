@@ -24,8 +24,6 @@ const (
 	// startedFile says, by being there, that the registry has had a root. It is in sealers' folders,
 	// and in the registry's own once all the sealers' folders in that have it.
 	startedFile = "started"
-	// handedOverFile says, by being there, that a sealer has been shown the end of its root log.
-	handedOverFile = "handed-over"
 	// FirstStartLife is how long a right to a first start lasts.
 	FirstStartLife = 24 * time.Hour
 )
@@ -101,18 +99,4 @@ func EndFirstStarts(dir string, key *verify.RegistryKey) error {
 		}
 	}
 	return markStarted(dir)
-}
-
-// ErrHandedOver ends a sealer whose registry has gone on without it.
-var ErrHandedOver = errors.New("the registry has been restored on another cluster, so whatever this one seals is lost; delete its folders")
-
-// MarkHandedOver records that in a sealer's folder.
-func (p *Process) MarkHandedOver() error {
-	return userfile.Replace(p.Path(handedOverFile), []byte(ErrHandedOver.Error()+"\n"), 0o644)
-}
-
-// IsHandedOver reports whether MarkHandedOver has been called.
-func (p *Process) IsHandedOver() bool {
-	_, err := os.Lstat(p.Path(handedOverFile))
-	return err == nil
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -27,10 +28,10 @@ type Applicant struct {
 	folder Process
 }
 
-// Apply makes the keys for the invitation with a given digest, in a hidden folder
+// Apply makes the keys for the invitation with a given digest and root log, in a hidden folder
 // within a machine's, or finds those of an earlier attempt. They are durable
 // before the invitation is used, which then works for these keys alone.
-func Apply(machineDir string, digest wire.Hash) (*Applicant, error) {
+func Apply(machineDir string, digest wire.Hash, log uint64) (*Applicant, error) {
 	a := &Applicant{folder: Process{Invitation: digest, Dir: filepath.Join(machineDir, fmt.Sprintf(".joining-%x", digest[:8]))}}
 	if err := os.MkdirAll(machineDir, 0o700); err != nil {
 		return nil, err
@@ -44,6 +45,9 @@ func Apply(machineDir string, digest wire.Hash) (*Applicant, error) {
 			return &Applicant{Joined: p}, nil
 		}
 		a.Beside = append(a.Beside, p.Self.Key)
+	}
+	if err := checkJoinable(others, log); err != nil {
+		return nil, err
 	}
 	data, err := os.ReadFile(a.folder.Path(applicantKeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -96,8 +100,8 @@ func (a *Applicant) Admit(w *wire.Welcome) (*Process, error) {
 		return nil, err
 	}
 	dir := filepath.Join(machineDir, p.Self.ID.String())
-	if _, err := os.Lstat(dir); err == nil {
-		return nil, fmt.Errorf("%v has joined, but %s is in the way: move it elsewhere, and repeat this command", p.Self.ID, dir)
+	if other := inTheWay(p, dir); other != "" {
+		return nil, fmt.Errorf("%v has joined, but %s is in the way: move it elsewhere, and repeat this command", p.Self.ID, other)
 	}
 	if err := os.Rename(p.Dir, dir); err != nil {
 		return nil, err
@@ -107,6 +111,20 @@ func (a *Applicant) Admit(w *wire.Welcome) (*Process, error) {
 		err = os.Remove(p.Path(SignerFile))
 	}
 	return p, errors.Join(err, os.Remove(p.Path(applicantKeyFile)), syncPath(machineDir))
+}
+
+// inTheWay returns dir if it exists, or the folder of another registry's process that would race p for a port. Nothing would ever stop that.
+func inTheWay(p *Process, dir string) string {
+	if _, err := os.Lstat(dir); err == nil {
+		return dir
+	}
+	others, _ := readProcesses(filepath.Dir(dir)) // Apply has read them.
+	for _, other := range others {
+		if !other.isAbsent() && other.hasOwnName() && !bytes.Equal(other.ManifestHash, p.ManifestHash) && rivals(p, other) {
+			return other.Dir
+		}
+	}
+	return ""
 }
 
 // Place returns where an invited process will be on m: a new node, wire.NewArchive, or with a

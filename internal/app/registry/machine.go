@@ -29,7 +29,7 @@ func ReadMachine(dir string) ([]*Process, error) {
 // missing, unreadable or damaged. That process has only its Dir, its ID and why it is Absent.
 //
 // Of rival folders, the one that is named after its process runs. The others, such as
-// node-1.bak, are copies. Where the names do not decide, it fails.
+// node-1.bak, are copies. Where the names do not decide, it fails. So it does for folders of two root logs.
 func ExpectedOn(dir string) (processes, copies []*Process, _ error) {
 	all, err := readProcesses(dir)
 	if err != nil {
@@ -54,6 +54,9 @@ func ExpectedOn(dir string) (processes, copies []*Process, _ error) {
 			return nil, nil, fmt.Errorf("%s holds %v and %s holds %v, and only one can run: move the copy out of %s",
 				p.Dir, p.Self.ID, processes[i].Dir, processes[i].Self.ID, dir)
 		}
+	}
+	if err := checkOneLog(processes); err != nil {
+		return nil, nil, err
 	}
 	return processes, copies, nil
 }

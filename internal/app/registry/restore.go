@@ -168,6 +168,11 @@ func (r *restoring) write(ctx context.Context) error {
 	if err := r.writeCredentials(r.Authority, fmt.Sprint(founderName, "-", r.key.Log()), r.readerConfig()); err != nil {
 		return err
 	}
+	for _, p := range slices.Concat(r.nodes, r.sealers) {
+		if err := p.markLog(r.key.Log()); err != nil {
+			return err
+		}
+	}
 	return r.writeSealerDisks()
 }
 

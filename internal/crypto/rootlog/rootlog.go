@@ -141,3 +141,9 @@ func Move(s, to *verify.SignedRoot, consistency []tlog.Hash) *verify.SignedRoot 
 
 // ErrNotKept means that a log in memory lacks a hash. A sealer has them all.
 var ErrNotKept = errors.New("that part of the root log is not kept here")
+
+// Founding returns a key without its successions.
+func Founding(key *verify.RegistryKey) *verify.RegistryKey {
+	founding, _ := verify.NewRegistryKey(key.Params(), *key.VerifyingKey(), key.Sealers(0)) // They have passed before.
+	return founding
+}

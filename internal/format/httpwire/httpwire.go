@@ -40,6 +40,7 @@ const (
 	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results
 	PathTxns        = "/v1/txns"         // the same, for Writes that has Parts
 	PathAppeals     = "/v1/appeals"      // the same, to a backup, for one signed write or parts of one transaction
+	PathHandover    = "/v1/handover"     // POST the bytes of a verify.RegistryKey that ends the node's root log
 	PathTiles       = "/tile/"           // and all below it, as c2sp.org/tlog-tiles says; also after /v1
 	PathLive        = "/livez"
 	PathReady       = "/readyz"

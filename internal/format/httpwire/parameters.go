@@ -47,6 +47,7 @@ var (
 		PathWrites:      with("wait_ms", "proof"),
 		PathAppeals:     with("wait_ms", "proof"),
 		PathTxns:        with("wait_ms", "proof"),
+		PathHandover:    with(),
 		PathReady:       with(),
 	}
 	// writeParameters replaces the list of PathKey for a PUT or DELETE.

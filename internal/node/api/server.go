@@ -65,6 +65,8 @@ type Config struct {
 	Reach func() *wire.Reach
 	// MustSign reports whether the certificate with this SHA-256 is refused unsigned writes.
 	MustSign func(certificate wire.Hash) bool
+	// Handover is shown a registry key that is said to end the node's root log. Its error is the reply.
+	Handover func(key []byte) error
 }
 
 // A Server is the http.Handler of a node.
@@ -125,6 +127,9 @@ func New(cfg Config) *Server {
 	s.senders, s.meters = newSenders(cfg), newMeters(s.metrics)
 	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
 	s.keyRoute.change = s.writeOne
+	if cfg.Handover != nil {
+		s.routes[httpwire.PathHandover] = &route{post: s.handover}
+	}
 	s.addRoutes(map[string]*route{
 		httpwire.PathMap:      {get: inTurn(s.shardMap), line: line.New(routeTurns)},
 		httpwire.PathStrips:   {get: s.strips},

@@ -194,7 +194,7 @@ func TestAJoinWhoseReplyWasLostCanBeRepeated(t *testing.T) {
 	invitation, err := operator.ParseInvitation(text)
 	Check(t, err)
 	first, second := t.TempDir(), t.TempDir()
-	_, err = registry.Apply(first, invitation.Digest())
+	_, err = registry.Apply(first, invitation.Digest(), 0)
 	Check(t, err)
 	Check(t, os.CopyFS(second, os.DirFS(first)))
 	for _, dir := range []string{first, second} {
