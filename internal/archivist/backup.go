@@ -139,7 +139,7 @@ func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume) (more bool, _ 
 		return false, err
 	}
 	v.Reconcile()
-	if err := run.Upload(ctx, v.BeingWritten(), a.lostObject); err != nil {
+	if err := run.Upload(ctx, a.lostObject); err != nil {
 		return false, err
 	}
 	a.noteStanding(run)
@@ -154,9 +154,7 @@ func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume) (more bool, _ 
 func (a *Archive) noteStanding(run *objects.Run) {
 	var now standing
 	if x := run.Extent(); len(x.BackedUp) > 0 {
-		if now.end = x.BackedUp[len(x.BackedUp)-1].End; x.Idle {
-			now.idleEnd = x.End
-		}
+		now.end = x.BackedUp[len(x.BackedUp)-1].End
 	}
 	if old, _ := a.backups.tended.Swap(run.Name(), now); old == (standing{}) && now.end > 0 {
 		nudge(a.backups.sweep)

@@ -1,7 +1,10 @@
 package objects
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -11,7 +14,7 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file keeps the newest charter that an archive has had.
+// This file keeps the newest charters that an archive has had.
 
 func charterFile(signed *wire.SignedCharter) codec.Walker {
 	return codec.Func(func(c *codec.C) {
@@ -32,43 +35,109 @@ func (s *Shelf) charters(ctx context.Context) (paths []string, _ error) {
 	return paths, err
 }
 
-// Charter returns the newest, if most sealers have signed it. The error wraps fs.ErrNotExist if there is none.
-func (s *Shelf) Charter(ctx context.Context, key *verify.RegistryKey) (*wire.SignedCharter, error) {
-	paths, err := s.charters(ctx)
-	if err != nil {
-		return nil, err
-	} else if len(paths) == 0 {
-		return nil, fmt.Errorf("%v/%s has no charter: %w", s.Home(), s.prefix, fs.ErrNotExist)
-	}
-	path, signed := paths[len(paths)-1], new(wire.SignedCharter)
+func (s *Shelf) readCharter(ctx context.Context, path string) (*wire.SignedCharter, error) {
 	data, err := Read(ctx, s.Home(), path)
 	if err != nil {
 		return nil, err
 	}
-	if err = codec.Decode(data, charterFile(signed)); err == nil {
-		_, err = signed.Check(key)
-	}
-	if err != nil {
+	signed := new(wire.SignedCharter)
+	if err := codec.Decode(data, charterFile(signed)); err != nil {
 		return nil, fmt.Errorf("%v/%s: %w: %w", s.Home(), path, ErrDamaged, err)
 	}
 	return signed, nil
 }
 
-// PutCharter stores one, and then deletes the others.
+// soundCharter returns the newest that most sealers have signed, or nil. fault says why that is not the newest of all.
+// checked has some that need not be read again, by their paths.
+func (s *Shelf) soundCharter(ctx context.Context, key *verify.RegistryKey, checked map[string]*wire.SignedCharter) (_ *wire.SignedCharter, path string, fault, _ error) {
+	paths, err := s.charters(ctx)
+	for left := paths; err == nil && len(left) > 0; {
+		path, left = left[len(left)-1], left[:len(left)-1]
+		if signed := checked[path]; signed != nil {
+			return signed, path, fault, nil
+		}
+		signed, failed := s.readCharter(ctx, path)
+		if failed == nil {
+			if _, failed = signed.Check(key); failed == nil {
+				return signed, path, fault, nil
+			}
+			failed = fmt.Errorf("%v/%s: %w: %w", s.Home(), path, ErrDamaged, failed)
+		} else if !isLoss(failed, local) {
+			return nil, "", nil, failed
+		} else if errors.Is(failed, fs.ErrNotExist) { // Its archive may have replaced it since the listing.
+			before := paths
+			if paths, err = s.charters(ctx); !slices.Equal(paths, before) {
+				left, fault = paths, nil
+				continue
+			}
+		}
+		fault = cmp.Or(fault, failed)
+	}
+	return nil, "", cmp.Or(fault, fmt.Errorf("%v/%s has no charter: %w", s.Home(), s.prefix, fs.ErrNotExist)), err
+}
+
+// Charter returns the newest, if most sealers have signed it. The error wraps fs.ErrNotExist if there is none.
+func (s *Shelf) Charter(ctx context.Context, key *verify.RegistryKey) (*wire.SignedCharter, error) {
+	signed, _, fault, err := s.soundCharter(ctx, key, nil)
+	if err = cmp.Or(err, fault); err != nil {
+		return nil, err
+	}
+	return signed, nil
+}
+
+// openCharter returns the text of one that has been checked, and the key in it.
+func openCharter(signed *wire.SignedCharter) (*wire.Charter, *verify.RegistryKey, error) {
+	charter := new(wire.Charter)
+	if err := codec.Decode(signed.Text, charter); err != nil {
+		return nil, nil, err
+	}
+	key, err := verify.ParseRegistryKey(charter.RegistryKey)
+	return charter, key, err
+}
+
+// keptCharters lets a reader who has listed the newest still read it after the next has been stored.
+const keptCharters = 2
+
+// PutCharter stores one, and then deletes all but the newest two. It returns nil only if the newest has the same text.
 func (s *Shelf) PutCharter(ctx context.Context, signed *wire.SignedCharter) error {
-	data := codec.Append(nil, charterFile(signed))
-	path := s.prefix + "/" + registryFolder + "/" + Named(fmt.Sprintf("%016d", signed.Epoch), data)
+	data, ofEpoch := codec.Append(nil, charterFile(signed)), s.prefix+"/"+registryFolder+"/"+epochLabel(signed.Epoch)
+	path := Named(ofEpoch, data)
 	if err := Write(ctx, s.Home(), path, data); err != nil {
 		return err
 	}
 	paths, err := s.charters(ctx)
-	for _, other := range paths {
-		if other != path && err == nil {
-			err = s.Home().Delete(ctx, other)
+	at, listed := slices.BinarySearch(paths, path)
+	if err != nil {
+		return err
+	} else if !listed {
+		return fmt.Errorf("%v %w as %s", s.Home(), ErrAltered, path)
+	}
+	needless := slices.Clone(paths[:max(0, at+1-keptCharters)])
+	for _, other := range slices.Concat(paths[len(needless):at], paths[at+1:]) {
+		// A reader goes by the names, so none that says something else may come after this one.
+		switch kept, err := s.readCharter(ctx, other); {
+		case isLoss(err, local):
+			needless = append(needless, other)
+		case err != nil:
+			return err
+		case other < path || bytes.Equal(kept.Text, signed.Text):
+		case kept.Epoch == signed.Epoch:
+			needless = append(needless, other)
+		default:
+			return fmt.Errorf("%v/%s is another charter, and of a later epoch than %d", s.Home(), other, signed.Epoch)
 		}
 	}
-	return err
+	for _, other := range needless {
+		if err := s.Home().Delete(ctx, other); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// CharterEpochs is how often an archive stores the same charter again, signed for a later epoch.
-const CharterEpochs = 30
+const (
+	// CharterEpochs is how often an archive stores the same charter again, signed for a later epoch.
+	CharterEpochs = 30
+	// charterSlack is by how many epochs a charter may be older than the records that it is recovered with.
+	charterSlack = 3 * CharterEpochs
+)

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io/fs"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -92,7 +91,7 @@ func (r *Run) Remains(ctx context.Context, epoch uint64) (*Epoch, error) {
 }
 
 func isGone(err error) bool {
-	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrTooLarge)
+	return errors.Is(err, ErrDamaged) || bucket.IsLost(err) || errors.Is(err, bucket.ErrTooLarge)
 }
 
 // inParts returns the changes of an epoch as each of its parts has them. It reads a part only once.

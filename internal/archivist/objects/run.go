@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -29,10 +30,8 @@ type Run struct {
 	segments []entry
 	parts    [2]map[name]int64 // their bytes
 	// known, unless nil, is what those come to. It outlasts Forget.
-	known *Extent
-	// busyEnd is the epoch after the last that may have changed a record.
-	busyEnd uint64
-	scrubs  int // that are under way
+	known  *Extent
+	scrubs int // that are under way
 
 	// orphans has what lies in the parts of epochs whose segments are lost or damaged.
 	orphansMu sync.Mutex
@@ -63,6 +62,9 @@ func (s *Shelf) Run(name string) *Run {
 // Name returns the run's.
 func (r *Run) Name() string { return r.name }
 
+// ID returns the run's.
+func (r *Run) ID() RunID { return RunID{r.shelf.log, r.shelf.archive, r.name} }
+
 // First returns the epoch that has every record.
 func (r *Run) First() uint64 { return r.first }
 
@@ -77,8 +79,8 @@ type Extent struct {
 	// End is the epoch after the last that any object has, and HomeEnd after the last that the home can bring back in part.
 	End, HomeEnd uint64
 	LocalBytes   int64
-	// Unsent says that the outbox has something, and Idle that no epoch there has changed a record.
-	Unsent, Idle bool
+	// Unsent says that the outbox has something.
+	Unsent bool
 }
 
 // Extent does no reading.
@@ -118,8 +120,7 @@ func (r *Run) Extent() Extent {
 	for _, bytes := range r.parts[local] {
 		x.LocalBytes, x.Unsent = x.LocalBytes+bytes, x.Unsent || r.shelf.HasBucket()
 	}
-	x.BackedUp, x.Idle = atHome, r.busyEnd <= x.HomeEnd && atHome.Has(x.HomeEnd-1) && x.Complete.Has(x.End-1)
-	r.known = &x
+	x.BackedUp, r.known = atHome, &x
 	return x
 }
 
@@ -130,6 +131,19 @@ func (r *Run) List(ctx context.Context) error {
 
 // ListFolder is List for the archive's own disk.
 func (r *Run) ListFolder() error { return r.list(context.Background(), local, false) }
+
+// ListAgain finds out which objects have gone, and tells lost of them. Their epochs then no longer count as stored.
+func (r *Run) ListAgain(ctx context.Context, lost func(error)) error {
+	before := r.Extent().Stored
+	if err := r.listAgain(ctx); err != nil {
+		return err
+	}
+	for _, gone := range before.Without(r.Extent().Stored) {
+		r.shelf.Doubt()
+		lost(fmt.Errorf("%v/%s: the objects of epochs %d to %d are gone", r.shelf.Home(), r.path(""), gone.First, gone.End-1))
+	}
+	return nil
+}
 
 func (r *Run) listAgain(ctx context.Context) error {
 	return errors.Join(r.list(ctx, local, true), r.list(ctx, remote, true))
@@ -174,8 +188,6 @@ func (r *Run) list(ctx context.Context, s side, again bool) error {
 	for i := range segments {
 		if at, had := slices.BinarySearchFunc(r.segments, segments[i], compareEntries); had {
 			segments[i].spoilt = r.segments[at].spoilt
-		} else if s == local {
-			r.busyEnd = max(r.busyEnd, segments[i].last+1)
 		}
 	}
 	r.segments = append(slices.DeleteFunc(r.segments, func(e entry) bool { return e.side == s }), segments...)
@@ -220,6 +232,7 @@ func (r *Run) put(ctx context.Context, s side, n name, data []byte) (err error) 
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.acquit(s, n)
 	e := entry{name: n, side: s, bytes: int64(len(data))}
 	if r.known = nil; n.isPart {
 		if r.parts[s] == nil {
@@ -237,11 +250,6 @@ func (r *Run) put(ctx context.Context, s side, n name, data []byte) (err error) 
 func (r *Run) putSegment(ctx context.Context, s side, epochs segment, lacking uint32) (name, error) {
 	data := epochs.encode()
 	n := name{first: epochs[0].Number, last: epochs[len(epochs)-1].Number, lacking: lacking, hash: sha256.Sum256(data)}
-	if s == local && slices.ContainsFunc(epochs, func(e Epoch) bool { return len(e.Changes) > 0 }) {
-		r.mu.Lock()
-		r.busyEnd = max(r.busyEnd, n.last+1)
-		r.mu.Unlock()
-	}
 	return n, r.put(ctx, s, n, data)
 }
 
@@ -253,6 +261,7 @@ func (r *Run) remove(ctx context.Context, s side, n name) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.acquit(s, n)
 	if r.known = nil; n.isPart {
 		delete(r.parts[s], n)
 	} else if at, had := slices.BinarySearchFunc(r.segments, entry{name: n, side: s}, compareEntries); had {
@@ -272,5 +281,16 @@ func (r *Run) spoil(e entry) bool {
 	if had {
 		r.segments[at].spoilt, r.known = true, nil
 	}
+	if had && e.side == r.shelf.home() {
+		r.shelf.spoilt.Store(spoiltName{r.name, e.name}, true)
+		r.shelf.Doubt()
+	}
 	return had
+}
+
+// acquit follows the replacement or removal of an object.
+func (r *Run) acquit(s side, n name) {
+	if s == r.shelf.home() {
+		r.shelf.spoilt.Delete(spoiltName{r.name, n})
+	}
 }

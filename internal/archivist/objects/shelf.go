@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,8 +37,16 @@ const (
 
 // A Shelf holds one archive's runs. It is safe for concurrent use.
 type Shelf struct {
-	stores [2]bucket.Store
-	prefix string
+	stores  [2]bucket.Store
+	log     uint64
+	archive wire.Peer
+	prefix  string
+
+	// spoilt has each spoiltName, until that object is stored again or removed.
+	spoilt    sync.Map
+	surveying sync.Mutex
+	surveyor  *surveyor
+	doubted   atomic.Bool
 
 	mu sync.Mutex
 	// recent has the objects that were read last, the newest first.
@@ -47,7 +56,7 @@ type Shelf struct {
 // NewShelf returns an archive's. Its runs are written to a folder on its own disk. With
 // a bucket that folder is only an outbox, and the bucket is their home. Either may be nil.
 func NewShelf(folder, inBucket bucket.Store, log Log, archive wire.Peer) *Shelf {
-	return &Shelf{stores: [...]bucket.Store{folder, inBucket}, prefix: log.prefix() + "/" + archive.String()}
+	return &Shelf{stores: [...]bucket.Store{folder, inBucket}, log: log.Number, archive: archive, prefix: log.prefix() + "/" + archive.String()}
 }
 
 // Shelves returns those of all of a log's archives that have written to a store.
@@ -60,6 +69,17 @@ func Shelves(ctx context.Context, store bucket.Store, log Log) (map[wire.Peer]*S
 		}
 	}
 	return all, err
+}
+
+// A spoiltName is that of a segment at home which is damaged, or lacks a part.
+type spoiltName struct {
+	run string
+	name
+}
+
+func (s *Shelf) isSpoilt(run string, n name) bool {
+	_, is := s.spoilt.Load(spoiltName{run, n})
+	return is
 }
 
 func (s *Shelf) home() side {

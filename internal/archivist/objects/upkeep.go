@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -16,15 +17,13 @@ import (
 // a segment only once the home has another with all of its epochs, which has been read back.
 
 const (
-	// idleEpochs may wait in the outbox, so that they share one request.
-	idleEpochs = 30
 	// Segments of fewer than smallEpochs and smallBytes are joined, once they come to packEpochs or fill an object.
 	smallEpochs, smallBytes, packEpochs = 128, fullBytes / 4, 256
 )
 
 // isLoss reports whether a read failed for the object's own fault. Another try will not help then.
 func isLoss(err error, s side) bool {
-	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || s == local && durable.IsUnreadable(err)
+	return errors.Is(err, ErrDamaged) || bucket.IsLost(err) || s == local && durable.IsUnreadable(err)
 }
 
 // groups divides segments into those that follow each other, and fit in one. It says of each whether it is full.
@@ -68,10 +67,10 @@ func (r *Run) join(ctx context.Context, group []entry, lost func(error)) error {
 	return err
 }
 
-// Upload sends the outbox to the bucket. With more, epochs that changed nothing wait for a few others.
+// Upload sends the outbox to the bucket.
 // lost is told of each object that is found damaged or missing, whose epochs then no longer count as stored.
-func (r *Run) Upload(ctx context.Context, more bool, lost func(error)) error {
-	if x := r.Extent(); !x.Unsent || more && x.Idle && x.End-x.HomeEnd < idleEpochs {
+func (r *Run) Upload(ctx context.Context, lost func(error)) error {
+	if !r.Extent().Unsent {
 		return nil
 	}
 	// The parts are looked at second, so they include all that those segments refer to.
@@ -228,12 +227,8 @@ func (r *Run) Scrub(ctx context.Context, sample func(homeBytes int64) Sample, re
 	}
 	count(1)
 	defer count(-1)
-	before := r.Extent().Stored
-	if err := r.listAgain(ctx); err != nil {
+	if err := r.ListAgain(ctx, lost); err != nil {
 		return err
-	}
-	for _, gone := range before.Without(r.Extent().Stored) {
-		lost(fmt.Errorf("%v/%s: the objects of epochs %d to %d are gone", r.shelf.Home(), r.path(""), gone.First, gone.End-1))
 	}
 	home := r.shelf.home()
 	segments := r.entries(func(e entry) bool { return e.side == home && !e.spoilt })
