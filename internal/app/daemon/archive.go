@@ -38,7 +38,7 @@ func (p *process) openBucket() (bucket.Store, error) {
 	}
 	p.Log.Info("backing up to a bucket", "bucket", first.URL)
 	return bucket.NewS3(*first, func() bucket.Place {
-		if now, _ := p.Bucket(); now != nil && now.URL == first.URL && now.Endpoint == first.Endpoint {
+		if now, _ := p.Bucket(); now != nil && now.IsSameAs(*first) {
 			return *now
 		}
 		return *first

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 )
 
@@ -61,6 +62,18 @@ func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is
 
 // MayPass reports whether an error is a fault of the bucket as a whole, from which nothing follows about its objects.
 func MayPass(err error) bool { return errors.Is(err, ErrSilent) || errors.Is(err, ErrRefused) }
+
+// ListAfter is List for the entries whose names sort after one. A bucket does not send the others.
+func ListAfter(ctx context.Context, s Store, folder, after string) (entries []Entry, err error) {
+	if remote, ok := s.(interface {
+		listAfter(ctx context.Context, folder, after string) ([]Entry, error)
+	}); ok {
+		entries, err = remote.listAfter(ctx, folder, after)
+	} else {
+		entries, err = s.List(ctx, folder)
+	}
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Name <= after }), err
+}
 
 // Get returns an object of at most so many bytes.
 func Get(ctx context.Context, s Store, name string, mostBytes int64) ([]byte, error) {

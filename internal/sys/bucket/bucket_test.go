@@ -39,6 +39,12 @@ func TestAFolderAndABucketBehaveAlike(t *testing.T) {
 		if must(t, err); len(entries) != many || !slices.ContainsFunc(entries, func(e bucket.Entry) bool { return e.IsFolder && e.Name == "y" }) {
 			t.Errorf("%v: got %d entries, want %d with a folder", s, len(entries), many)
 		}
+		for _, after := range []string{"0", "1", "1000", "5x", "999", "y"} {
+			want := slices.DeleteFunc(slices.Clone(entries), func(e bucket.Entry) bool { return e.Name <= after })
+			if got, err := bucket.ListAfter(ctx, s, "x", after); err != nil || len(got) != len(want) {
+				t.Errorf("%v: got %d entries after %q and %v, want %d", s, len(got), after, err, len(want))
+			}
+		}
 		if none, err := s.List(ctx, "nowhere"); err != nil || len(none) > 0 {
 			t.Errorf("%v: got %v and %v in a folder that does not exist", s, none, err)
 		}

@@ -70,6 +70,12 @@ func ParseURL(text string) (name, prefix string, _ error) {
 	return name, prefix + "/", nil
 }
 
+// IsSameAs reports whether two places differ only in their credentials, or in how they are spelled.
+func (p Place) IsSameAs(other Place) bool {
+	server := func(p Place) string { return strings.ToLower(strings.TrimRight(p.Endpoint, "/")) }
+	return strings.TrimSuffix(p.URL, "/") == strings.TrimSuffix(other.URL, "/") && server(p) == server(other)
+}
+
 // Validate returns what keeps p from being used.
 func (p Place) Validate() error {
 	if _, _, err := ParseURL(p.URL); err != nil {

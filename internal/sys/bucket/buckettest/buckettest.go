@@ -1,4 +1,4 @@
-// Package buckettest runs a real S3-compatible server on loopback, behind a proxy that a test can have misbehave.
+// Package buckettest runs an S3-compatible server on loopback, a real one or one in memory, behind a proxy that a test can have misbehave.
 package buckettest
 
 import (
@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,6 +37,8 @@ type Fault func(w http.ResponseWriter, r *http.Request, server http.Handler)
 type Server struct {
 	endpoint, direct string
 	fault            atomic.Pointer[Fault]
+	spoiled          sync.Map // of paths
+	memory           *memory  // nil for a real server
 }
 
 func program(tb testing.TB) string {
@@ -83,23 +86,53 @@ func Start(tb testing.TB, freePorts func(count int) int) *Server {
 	host := net.JoinHostPort("127.0.0.1", fmt.Sprint(port))
 	s, proxy := &Server{direct: "http://" + host}, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: host})
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if fault := s.fault.Load(); fault != nil && *fault != nil {
-			(*fault)(w, r, proxy)
-		} else {
-			proxy.ServeHTTP(w, r)
-		}
-	}))
-	tb.Cleanup(func() {
-		front.CloseClientConnections()
-		front.Close()
-	})
-	s.endpoint = front.URL
+	s.endpoint = listen(tb, s.front(proxy))
 	if err := s.makeBucket(tb); err != nil {
 		printed, _ := os.ReadFile(log.Name())
 		tb.Fatalf("SeaweedFS has not started: %v\n%s", err, printed[max(0, len(printed)-3000):])
 	}
 	return s
+}
+
+func listen(tb testing.TB, handler http.Handler) (url string) {
+	server := httptest.NewServer(handler)
+	tb.Cleanup(func() {
+		_ = server.Listener.Close() // No request may come in between, and hang.
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return server.URL
+}
+
+// front puts the faults before a server.
+func (s *Server) front(server http.Handler) http.Handler {
+	spoiling := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, spoiled := s.spoiled.Load(r.URL.Path); spoiled && r.Method == http.MethodGet {
+			Refuse(w, http.StatusServiceUnavailable, "SlowDownRead", "Resource requested is unreadable.")
+			return
+		}
+		s.spoiled.Delete(r.URL.Path)
+		server.ServeHTTP(w, r)
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if fault := s.fault.Load(); fault != nil && *fault != nil {
+			(*fault)(w, r, spoiling)
+		} else {
+			spoiling(w, r)
+		}
+	})
+}
+
+// Spoil has the proxy fail each read of an object, as MinIO does with a damaged one, until it is stored again or deleted.
+// The key begins with the prefix.
+func (s *Server) Spoil(key string) { s.spoiled.Store("/"+name+"/"+key, true) }
+
+// Client returns a prefix of the bucket, as it is reached through the proxy. Its pauses are a fiftieth of the usual ones.
+func (s *Server) Client(tb testing.TB, prefix string) *bucket.S3 {
+	store, err := bucket.NewS3(s.Place(prefix), nil)
+	must(tb, err)
+	store.Silence /= 50
+	return store
 }
 
 func (s *Server) makeBucket(tb testing.TB) (err error) {
