@@ -63,12 +63,12 @@ func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is
 // MayPass reports whether an error is a fault of the bucket as a whole, from which nothing follows about its objects.
 func MayPass(err error) bool { return errors.Is(err, ErrSilent) || errors.Is(err, ErrRefused) }
 
-// ListAfter is List for the entries whose names sort after one. A bucket does not send the others.
+// ListAfter is List for the entries whose names sort after one. A Folder or an S3 does not look at the others.
 func ListAfter(ctx context.Context, s Store, folder, after string) (entries []Entry, err error) {
-	if remote, ok := s.(interface {
+	if skipping, ok := s.(interface {
 		listAfter(ctx context.Context, folder, after string) ([]Entry, error)
 	}); ok {
-		entries, err = remote.listAfter(ctx, folder, after)
+		entries, err = skipping.listAfter(ctx, folder, after)
 	} else {
 		entries, err = s.List(ctx, folder)
 	}

@@ -94,13 +94,17 @@ func (f *Folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
 }
 
 // List implements Store.
-func (f *Folder) List(_ context.Context, folder string) (entries []Entry, _ error) {
+func (f *Folder) List(ctx context.Context, folder string) ([]Entry, error) {
+	return f.listAfter(ctx, folder, "")
+}
+
+func (f *Folder) listAfter(_ context.Context, folder, after string) (entries []Entry, _ error) {
 	names, err := f.files.List(f.path(folder))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, name := range names {
-		if strings.HasSuffix(name, durable.TempSuffix) {
+		if name <= after || strings.HasSuffix(name, durable.TempSuffix) {
 			continue
 		}
 		if info, err := f.files.Stat(f.path(folder + "/" + name)); err == nil {
