@@ -108,6 +108,8 @@ type Archive struct {
 	backups backups
 	charter atomic.Pointer[wire.Hash] // of the one that is stored, or nil
 	peers   peers
+	// rootsGone, unless nil, has the epochs whose roots no sealer has.
+	rootsGone atomic.Pointer[wire.EpochSet]
 
 	statements      *statements.Holder
 	storedStatement atomic.Pointer[statements.Held] // the newest that is on the disk

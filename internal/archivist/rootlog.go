@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
+	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -61,61 +62,102 @@ func (b *rootsBackup) list(ctx context.Context) error {
 	return nil
 }
 
-func (b *rootsBackup) storeMissing(ctx context.Context) error {
+// missing returns those of some epochs that were sealed, and are in no block.
+func (b *rootsBackup) missing(among wire.Epochs) wire.EpochSet {
 	done := slices.Collect(maps.Values(b.blocks))
 	for _, lost := range b.key.Load().Lost() {
 		done = append(done, wire.Epochs(lost))
 	}
-	for _, missing := range (wire.EpochSet{{End: b.directory.Load().Epoch + 1}}).Without(wire.SetOf(done...)) {
-		for first := missing.First - missing.First%objects.BlockEpochs; first < missing.End; first += objects.BlockEpochs {
-			if err := errors.Join(ctx.Err(), b.library.RoomToCatchUp()); err != nil {
-				return err
-			} else if err := b.storeBlock(ctx, first, missing); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return wire.SetOf(done...).Lacks(among)
 }
 
-// storeBlock stores each run of whole roots in one block that has some of the missing epochs.
-func (b *rootsBackup) storeBlock(ctx context.Context, first uint64, missing wire.Epochs) error {
-	var roots []wire.StoredRoot
-	if err := askSealers(b.Archive, &wire.RootsRequest{From: first, Count: objects.BlockEpochs}, func(reply *wire.RootsReply) error {
-		roots = reply.Roots[:min(len(reply.Roots), objects.BlockEpochs)]
+func (b *rootsBackup) storeMissing(ctx context.Context) (failure error) {
+	d := b.directory.Load()
+	all := b.missing(wire.Epochs{End: d.Epoch + 1})
+	var gone []wire.Epochs
+	for next := uint64(0); ; {
+		left := all.Within(wire.Epochs{First: next, End: wire.NoEpoch})
+		if len(left) == 0 {
+			break
+		}
+		first := left[0].First - left[0].First%objects.BlockEpochs
+		next = first + objects.BlockEpochs
+		// The roots of this archive's own time are a small part of each epoch, and go in however little room is left.
+		if next <= d.Find(b.cfg.Self).Joined && !b.shelf.HasBucket() && b.library.Room() != nil {
+			failure = volume.ErrFull
+			continue
+		}
+		lacked, err := b.storeBlock(ctx, first, left.Within(wire.Epochs{End: next}))
+		if _, unanswered := errors.AsType[unsupplied](err); unanswered && d.Epoch < left[0].First+objects.BlockEpochs {
+			return failure // The segments have those.
+		} else if unanswered {
+			return errors.Join(errUnfinished, err)
+		} else if err != nil {
+			return err
+		}
+		// The sealers may still be signing the newest.
+		gone = append(gone, lacked.Within(wire.Epochs{End: d.Epoch - min(d.Epoch, rootsBeats)})...)
+	}
+	b.rootsGone.Store(new(wire.SetOf(gone...)))
+	return failure
+}
+
+// storeBlock asks the sealers in turn for the missing roots of one block. It returns those that most of them have answered for, and none has.
+func (b *rootsBackup) storeBlock(ctx context.Context, first uint64, missing wire.EpochSet) (gone wire.EpochSet, _ error) {
+	gone, answers := missing, 0
+	err := askSealers(b.Archive, &wire.RootsRequest{From: first, Count: objects.BlockEpochs}, func(reply *wire.RootsReply) error {
+		roots := reply.Roots[:min(len(reply.Roots), objects.BlockEpochs)]
+		var lacked []wire.Epochs
+		for from, to := 0, 0; from < len(roots); from = max(from+1, to) {
+			for to = from; to < len(roots) && b.seemsWhole(first+uint64(to), &roots[to]); {
+				to++
+			}
+			epochs := wire.Epochs{First: first + uint64(from), End: first + uint64(to)}
+			if from == to && !roots[from].Unread {
+				lacked = append(lacked, wire.Epochs{First: epochs.First, End: epochs.First + 1})
+			} else if len(missing.Within(epochs)) > 0 {
+				end, err := b.storeRun(ctx, epochs.First, roots[from+1:to], missing)
+				if err != nil {
+					return own(err)
+				}
+				missing, to = missing.Without(wire.EpochSet{{First: epochs.First, End: end}}), int(end-first)
+			}
+		}
+		if gone, answers = gone.Among(wire.SetOf(lacked...)), answers+1; len(missing) > 0 {
+			return wire.Failf(wire.NotHeld, "it lacks the root of epoch %d", missing[0].First)
+		}
 		return nil
-	}); err != nil && missing.End-missing.First > objects.BlockEpochs { // Otherwise the segments have them.
-		return errors.Join(errUnfinished, err)
+	})
+	if _, unanswered := errors.AsType[unsupplied](err); unanswered && answers > len(b.cfg.Sealers())/2 {
+		return gone, nil
 	}
-	key := b.key.Load()
-	isWhole := func(i int) bool {
-		return i < len(roots) && roots[i].HasHeader && len(roots[i].Signatures) > len(key.Sealers(first+uint64(i)))/2
-	}
-	for from, to := 0, 0; from < len(roots); from = to + 1 {
-		for to = from; isWhole(to); {
-			to++
-		}
-		epochs := wire.Epochs{First: first + uint64(from), End: first + uint64(to)}
-		if from < to && epochs.End > missing.First && epochs.First < missing.End {
-			if err := b.storeRun(ctx, epochs, roots[from+1:to]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return nil, err
 }
 
-// storeRun then deletes the shorter blocks that it replaces.
-func (b *rootsBackup) storeRun(ctx context.Context, epochs wire.Epochs, rest []wire.StoredRoot) error {
-	root, err := b.Root(epochs.First)
+func (b *rootsBackup) seemsWhole(epoch uint64, root *wire.StoredRoot) bool {
+	return root.HasHeader && len(root.Signatures) > len(b.key.Load().Sealers(epoch))/2
+}
+
+// storeRun stores the roots from an epoch on as far as their signatures hold, if some of those are missing, and
+// returns their end. It then deletes the shorter blocks that the new one replaces.
+func (b *rootsBackup) storeRun(ctx context.Context, first uint64, rest []wire.StoredRoot, missing wire.EpochSet) (end uint64, _ error) {
+	root, err := b.Root(first)
 	if err != nil {
-		return errors.Join(errUnfinished, err)
+		return 0, errors.Join(errUnfinished, err)
 	}
 	block := objects.Block{First: root.Signed}
 	for i := range rest {
 		block.Rest = append(block.Rest, rest[i].LoggedRoot)
 	}
-	data := codec.Append(nil, &block)
+	epochs, err := block.Trim(b.key.Load())
+	if err != nil || len(missing.Within(epochs)) == 0 {
+		return epochs.End, err
+	}
+	return epochs.End, b.replace(ctx, epochs, &block)
+}
+
+func (b *rootsBackup) replace(ctx context.Context, epochs wire.Epochs, block *objects.Block) error {
+	data := codec.Append(nil, block)
 	name := objects.Named(objects.BlockLabel(epochs), data)
 	if err := objects.Write(ctx, b.shelf.Home(), b.folder+"/"+name, data); err != nil {
 		return err

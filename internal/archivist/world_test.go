@@ -384,6 +384,14 @@ func (w *world) answer(from, to wire.Peer, request wire.Message) (wire.Message, 
 		}
 		signed.Signatures = []wire.Signature{{Bytes: [64]byte(ed25519.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), signed.Message(w.Key)))}}
 		return signed, nil
+	case *wire.RootsRequest:
+		reply := new(wire.RootsReply)
+		for epoch, last := r.From, w.listed().Epoch; epoch <= last && epoch < r.From+r.Count; epoch++ {
+			signed := w.RootUnder(epoch, epoch)
+			root := wire.LoggedRoot{Root: wire.Hash(signed.Root), UnixMilli: signed.Time.UnixMilli(), Signatures: []wire.Signature{wire.Signature(signed.Signatures[0])}}
+			reply.Roots = append(reply.Roots, wire.StoredRoot{LoggedRoot: root, HasHeader: true})
+		}
+		return reply, nil
 	case *wire.ArchivesRequest:
 		return w.listed(), nil
 	case *wire.CutsRequest:

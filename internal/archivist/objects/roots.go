@@ -3,10 +3,15 @@ package objects
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file keeps the root log, which never expires. A restored registry needs
@@ -26,6 +31,47 @@ func (b *Block) Walk(c *codec.C) {
 	c.Magic("shardroot roots 1\n")
 	c.Bytes(&b.First)
 	codec.List(c, &b.Rest)
+}
+
+// Trim cuts b short of the first root that most sealers have not signed, or that has a false signature. It returns the epochs that are left.
+func (b *Block) Trim(key *verify.RegistryKey) (wire.Epochs, error) {
+	first, err := key.CheckSignedRoot(b.First)
+	if err != nil {
+		return wire.Epochs{}, err
+	} else if first.Checkpoint.Size != first.Epoch+1 {
+		return wire.Epochs{}, fmt.Errorf("a block begins with a root under a later checkpoint: %w", ErrDamaged)
+	}
+	head := first
+	for i, root := range b.Rest {
+		if head, err = after(head, &root); err != nil {
+			return wire.Epochs{}, err
+		}
+		signers := map[uint8]bool{}
+		for _, s := range root.Signatures {
+			if rootlog.Signed(key, head.Checkpoint, verify.Signature(s)) {
+				signers[s.Sealer] = true
+			}
+		}
+		if len(signers) < len(root.Signatures) || len(signers) <= len(key.Sealers(head.Epoch))/2 {
+			b.Rest = b.Rest[:i]
+			break
+		}
+	}
+	return wire.Epochs{First: first.Epoch, End: first.Epoch + 1 + uint64(len(b.Rest))}, nil
+}
+
+// after returns a root with the checkpoint that it has if it follows another, and without signatures.
+func after(last *verify.SignedRoot, root *wire.LoggedRoot) (_ *verify.SignedRoot, err error) {
+	next := &verify.SignedRoot{Header: verify.Header{Epoch: last.Epoch + 1, Root: verify.Root(root.Root), Time: time.UnixMilli(root.UnixMilli)}}
+	before, edge := rootlog.NewTail(1), rootlog.NewTail(1)
+	before.Add(last)
+	next.Checkpoint.Size = next.Epoch + 1
+	if next.Inclusion, err = tlog.ProveRecord(int64(next.Checkpoint.Size), int64(next.Epoch), before); err != nil {
+		return nil, err
+	}
+	edge.Add(next)
+	next.Checkpoint, err = rootlog.Head(next.Checkpoint.Size, edge)
+	return next, err
 }
 
 // RootsPrefix returns the folder of a registry's blocks, which its archives and its root logs share.

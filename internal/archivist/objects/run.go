@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -29,6 +30,8 @@ type Run struct {
 	// segments are in order, and may have one name on both sides.
 	segments []entry
 	parts    [2]map[name]int64 // their bytes
+	// vanished are parts that the home had, and whose segments have yet to be told.
+	vanished []name
 	// known, unless nil, is what those come to. It outlasts Forget.
 	known  *Extent
 	scrubs int // that are under way
@@ -142,6 +145,21 @@ func (r *Run) ListAgain(ctx context.Context, lost func(error)) error {
 		r.shelf.Doubt()
 		lost(fmt.Errorf("%v/%s: the objects of epochs %d to %d are gone", r.shelf.Home(), r.path(""), gone.First, gone.End-1))
 	}
+	r.mu.Lock()
+	vanished := r.vanished
+	r.vanished = nil
+	r.mu.Unlock()
+	for i, n := range vanished {
+		if !r.Extent().Stored.Has(n.first) {
+			continue
+		} else if err := r.spoilUsers(ctx, n); err != nil {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.vanished = append(r.vanished, vanished[i:]...)
+			return err
+		}
+		lost(fmt.Errorf("%v/%s: %w", r.shelf.Home(), r.path(n.String()), fs.ErrNotExist))
+	}
 	return nil
 }
 
@@ -192,6 +210,11 @@ func (r *Run) list(ctx context.Context, s side, again bool) error {
 	}
 	r.segments = append(slices.DeleteFunc(r.segments, func(e entry) bool { return e.side == s }), segments...)
 	slices.SortFunc(r.segments, compareEntries)
+	for n := range r.parts[s] {
+		if _, still := parts[n]; !still && s == r.shelf.home() {
+			r.vanished = append(r.vanished, n)
+		}
+	}
 	r.parts[s], r.listed[s], r.known = parts, true, nil
 	return nil
 }
@@ -248,6 +271,10 @@ func (r *Run) put(ctx context.Context, s side, n name, data []byte) (err error) 
 }
 
 func (r *Run) putSegment(ctx context.Context, s side, epochs segment, lacking uint32) (name, error) {
+	// This is no assertion, since a listing may have shown meanwhile that the bucket has lost one.
+	if err := r.hasParts(s, epochs); err != nil && s == remote {
+		return name{}, fmt.Errorf("%v %w: %v", r.shelf.Home(), ErrAltered, err) //nolint:errorlint // No segment is lost.
+	}
 	data := epochs.encode()
 	n := name{first: epochs[0].Number, last: epochs[len(epochs)-1].Number, lacking: lacking, hash: sha256.Sum256(data)}
 	return n, r.put(ctx, s, n, data)

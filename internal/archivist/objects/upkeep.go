@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -19,6 +21,8 @@ import (
 const (
 	// Segments of fewer than smallEpochs and smallBytes are joined, once they come to packEpochs or fill an object.
 	smallEpochs, smallBytes, packEpochs = 128, fullBytes / 4, 256
+	// mostFailures in a row show that the fault is the store's, and end a scrub.
+	mostFailures = 8
 )
 
 // isLoss reports whether a read failed for the object's own fault. Another try will not help then.
@@ -40,21 +44,30 @@ func groups(all []entry, use func(group []entry, full bool)) {
 	}
 }
 
-// join stores a group's epochs at home as one segment, and removes the group. It stops short of one that is lost.
+// join stores a group's epochs at home as one segment, and removes the group. It goes round one that is lost, or whose parts the home lacks.
 func (r *Run) join(ctx context.Context, group []entry, lost func(error)) error {
 	var epochs segment
 	for i, e := range group {
 		more, err := r.readSegment(ctx, e)
+		if err == nil {
+			err = r.hasParts(r.shelf.home(), more)
+		}
 		if isLoss(err, e.side) {
 			r.spoil(e)
 			lost(err)
-			group = group[:i]
-			break
+			if err := r.replace(ctx, group[:i], epochs); err != nil {
+				return err
+			}
+			return r.join(ctx, group[i+1:], lost)
 		} else if err != nil {
 			return err
 		}
 		epochs = append(epochs, more...)
 	}
+	return r.replace(ctx, group, epochs)
+}
+
+func (r *Run) replace(ctx context.Context, group []entry, epochs segment) error {
 	if len(group) == 0 {
 		return nil
 	}
@@ -95,9 +108,15 @@ func (r *Run) Upload(ctx context.Context, lost func(error)) error {
 	for _, spoilt := range r.entries(func(e entry) bool { return e.spoilt }) {
 		waiting = slices.DeleteFunc(waiting, func(e entry) bool { return compareEntries(e, spoilt) == 0 })
 	}
-	var all [][]entry
-	groups(waiting, func(group []entry, _ bool) { all = append(all, group) })
-	return inParallel(ctx, all, func(ctx context.Context, group []entry) error { return r.join(ctx, group, lost) })
+	// They go one by one, so that a crash leaves no hole, which would look like a lost object.
+	sent := r.first
+	groups(waiting, func(group []entry, _ bool) {
+		assert.That(group[0].first >= sent, "segments go to the bucket in the order of their epochs")
+		if sent = group[0].first; err == nil {
+			err = r.join(ctx, group, lost)
+		}
+	})
+	return err
 }
 
 func (r *Run) partsOn(s side) []name {
@@ -106,10 +125,17 @@ func (r *Run) partsOn(s side) []name {
 	return slices.SortedFunc(maps.Keys(r.parts[s]), compareNames)
 }
 
-func (r *Run) hasPart(n name) bool {
+// hasParts returns nil if a side has all that some epochs refer to. The outbox's may have gone on to the bucket.
+func (r *Run) hasParts(s side, epochs segment) error {
+	parts := epochs.parts()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.parts[local][n] > 0 || r.parts[remote][n] > 0
+	for n := range parts {
+		if r.parts[s][n] == 0 && r.parts[remote][n] == 0 {
+			return fmt.Errorf("%v/%s: %w", r.shelf.stores[s], r.path(n.String()), fs.ErrNotExist)
+		}
+	}
+	return nil
 }
 
 // spoilUsers follows the loss of a part.
@@ -192,10 +218,8 @@ func (r *Run) Pack(ctx context.Context, lost func(error)) (more bool, _ error) {
 // check reads a segment, and looks for its parts.
 func (r *Run) check(ctx context.Context, e entry, lost func(error)) error {
 	epochs, err := r.readSegment(ctx, e)
-	for part := range epochs.parts() {
-		if !r.hasPart(part) {
-			err = fmt.Errorf("%v/%s: %w", r.shelf.stores[e.side], r.path(part.String()), fs.ErrNotExist)
-		}
+	if err == nil {
+		err = r.hasParts(e.side, epochs)
 	}
 	if !isLoss(err, e.side) {
 		return err
@@ -243,13 +267,21 @@ func (r *Run) Scrub(ctx context.Context, sample func(homeBytes int64) Sample, re
 		homeBytes += bytes
 	}
 	s := sample(homeBytes)
-	for _, e := range segments {
-		if e.first != r.first && !s.has(e.hash) {
-			continue
-		} else if err := r.check(ctx, e, lost); err != nil {
-			return err
+	var failure error
+	inARow := 0
+	// goesOn keeps one object that fails from hiding the damage of all after it.
+	goesOn := func(bytes int64, err error) bool {
+		if inARow++; err == nil {
+			inARow = 0
 		}
-		read(e.bytes)
+		failure = cmp.Or(failure, err)
+		read(bytes)
+		return inARow < mostFailures && ctx.Err() == nil
+	}
+	for _, e := range segments {
+		if (e.first == r.first || s.has(e.hash)) && !goesOn(e.bytes, r.check(ctx, e, lost)) {
+			return cmp.Or(failure, ctx.Err())
+		}
 	}
 	for n, bytes := range parts {
 		if !s.has(n.hash) {
@@ -260,12 +292,11 @@ func (r *Run) Scrub(ctx context.Context, sample func(homeBytes int64) Sample, re
 			lost(err)
 			err = r.spoilUsers(ctx, n)
 		}
-		if err != nil {
-			return err
+		if !goesOn(bytes, err) {
+			break
 		}
-		read(bytes)
 	}
-	return ctx.Err()
+	return cmp.Or(failure, ctx.Err())
 }
 
 // Delete removes all of the run that it can.
