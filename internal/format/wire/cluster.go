@@ -110,7 +110,18 @@ type PeerInfo struct {
 	Domain   string // failure domain (R12)
 	Site     string // optional group of domains
 	Key      Hash   // the fingerprint of its certificate's key; no other key speaks for it
-	Tenure   uint32 // for a sealer, how often its seat has changed machine or address; an added one starts at 1
+	// Tenure is, for a sealer, how often its seat has changed machine or address; an added one starts at 1.
+	// For a node it is 1 if that is a volunteer.
+	Tenure uint32
+}
+
+// IsVolunteer reports whether p is a node that an invitation for many machines has admitted.
+func (p *PeerInfo) IsVolunteer() bool { return !p.ID.IsSealer() && p.Tenure > 0 }
+
+// AsVolunteer returns the node p as a volunteer.
+func (p PeerInfo) AsVolunteer() PeerInfo {
+	p.Tenure = 1
+	return p
 }
 
 // Removed reports whether p stands for a node that is gone for good.

@@ -66,6 +66,13 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 			return nil, err
 		}
 	}
+	// A node starts only with its welcome, so it is never a keeper before this. The Join itself
+	// cannot record it, since all sealers of the format must apply that alike.
+	if node := invitation.Place; r.Port != 0 && !node.IsVolunteer() {
+		if state, err = d.commit(ctx, wire.Amendment{Nodes: []wire.PeerInfo{node.AsVolunteer()}}); err != nil {
+			return nil, err
+		}
+	}
 	if state, err = d.awaitPartings(ctx, state, join); err != nil {
 		return nil, err
 	}

@@ -271,13 +271,8 @@ func (l *Ledger) canSpare(n *Node) error {
 		if len(domains) >= replicas {
 			break
 		}
-		if other == nil || other == n || other.Standing != Active {
-			continue
-		}
-		if other.Domain == "" {
-			domains[other.ID.String()] = true
-		} else {
-			domains[other.Domain] = true
+		if other != nil && other != n && other.Standing == Active {
+			domains[other.domain()] = true
 		}
 	}
 	if len(domains) < replicas {

@@ -46,16 +46,47 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 	if len(c.Former) > 0 {
 		return c.End()
 	}
-	c, chosen := s.chooseKeepers(silence, func(n *Node) bool { return !n.drained() })
+	eligible := s.mayKeep()
+	c, chosen := s.chooseKeepers(silence, eligible)
 	if !couldFound(chosen) || c.TooFew(len(chosen), len(s.Sealers)) {
-		// A drained keeper stays for as long as it is needed. None is ever taken back, since it may be switched off at any time.
-		c, chosen = s.chooseKeepers(silence, func(n *Node) bool { return !n.drained() || slices.Contains(s.Committee.Keepers, n.ID) })
+		// A drained keeper or a volunteer stays for as long as it is needed. None is taken back, since it may be switched off at any time.
+		c, chosen = s.chooseKeepers(silence, func(n *Node) bool { return eligible(n) || slices.Contains(s.Committee.Keepers, n.ID) })
 	}
 	next := c.Toward(chosen, len(s.Sealers))
 	if next == nil && c.Full < s.Committee.Full {
 		return c.Begin(c.Keepers)
 	}
 	return next
+}
+
+// mayKeep returns which nodes may become keepers. Each keeper raises the quorums for good, and a volunteer may leave
+// at any time. So volunteers are left out, unless the other nodes are too few for a committee.
+func (s *State) mayKeep() func(*Node) bool {
+	// Volunteers that release 17d23150 admitted are known only by their invitation's domain.
+	open := map[string]bool{}
+	for _, i := range s.Invitations {
+		if i.Admitted > 0 && i.Place.Domain != "" {
+			open[i.Place.Domain] = true
+		}
+	}
+	own := func(n *Node) bool { return !n.drained() && !n.IsVolunteer() && !open[n.Domain] }
+	domains := map[string]bool{}
+	for _, n := range s.Nodes {
+		if n != nil && n.Standing != Gone && n.BootCount > 0 && own(n) {
+			if domains[n.domain()] = true; len(domains) == keeper.MinKeepers {
+				return own
+			}
+		}
+	}
+	return func(n *Node) bool { return !n.drained() }
+}
+
+// domain returns the node's failure domain. One without any is in a domain of its own.
+func (n *Node) domain() string {
+	if n.Domain == "" {
+		return n.ID.String()
+	}
+	return n.Domain
 }
 
 func (n *Node) drained() bool { return n.Standing == Draining && len(n.Holds) == 0 }

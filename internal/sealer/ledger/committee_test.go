@@ -165,3 +165,50 @@ func TestAnUpgradeNeedsOnlyTwoThirdsOfTheNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestVolunteersAreKeepersOnlyWhereTheOwnNodesAreTooFew(t *testing.T) {
+	l := started(t)
+	volunteer := func(i int) wire.PeerInfo { return wire.PeerInfo{ID: wire.Node(i), Domain: fmt.Sprint(i)}.AsVolunteer() }
+	own := settleKeepers(t, l, nil)
+	for i := 6; i <= 40; i++ {
+		l.putNode(volunteer(i))
+	}
+	for _, silent := range []map[wire.Peer]time.Duration{nil, {3: time.Second}, {3: KeeperAbsence, 4: KeeperAbsence}, nil} {
+		if got := settleKeepers(t, l, silent); !slices.Equal(got, own) {
+			t.Errorf("with %v silent the keepers are %v, want %v as without volunteers", silent, got, own)
+		}
+	}
+	for _, p := range []wire.Peer{3, 4} {
+		gone := *l.Node(p)
+		gone.Standing = Gone
+		l.setNode(&gone)
+		settleKeepers(t, l, nil)
+	}
+	if got := l.Committee.Keepers; len(got) != keeper.MaxKeepers {
+		t.Errorf("with own nodes in two domains the keepers are %v, want volunteers among them", got)
+	}
+	l.putNode(wire.PeerInfo{ID: 41, Domain: "41"})
+	if got := settleKeepers(t, l, map[wire.Peer]time.Duration{41: KeeperAbsence}); len(got) != keeper.MaxKeepers {
+		t.Errorf("beside an own node that has never run the keepers are %v, want them unchanged", got)
+	}
+	ran := *l.Node(41)
+	ran.BootCount++
+	l.setNode(&ran)
+	if got := settleKeepers(t, l, nil); len(got) != 3 || got[2] != 41 || l.Committee.Meeting(3) != 1 {
+		t.Errorf("with own nodes in three domains again, the committee is %+v", l.Committee)
+	}
+}
+
+// Release 17d23150 did not record who is a volunteer, and made keepers of them.
+func TestAnOpenInvitationsDomainLosesItsKeeper(t *testing.T) {
+	l := started(t)
+	own := settleKeepers(t, l, nil)
+	l.putNode(wire.PeerInfo{ID: 6, Domain: "volunteers"})
+	if got := settleKeepers(t, l, nil); !slices.Contains(got, 6) {
+		t.Fatalf("the keepers are %v, want the new node among them", got)
+	}
+	l.Invitations = []Invitation{{Place: wire.PeerInfo{Domain: "volunteers"}, Machines: 5, Admitted: 1}}
+	if got := settleKeepers(t, l, map[wire.Peer]time.Duration{6: KeeperAbsence}); !slices.Equal(got, own) {
+		t.Errorf("the keepers are %v, want %v", got, own)
+	}
+}
