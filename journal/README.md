@@ -24,12 +24,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A keeper that has never had a mark can make the sealers wait for the operator](bugs/unmarked-keeper-needs-the-operator.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: limit (6)
+## Bugs: limit (7)
 
 ### Wrong answer
 
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [`--at` gives a misdated root if the log in reach shows no step that set the clocks right](bugs/cut-off-node-hides-a-step-back.md)
+- [A table file that is cut within its last value seals the fragment](bugs/cut-value-replaces-the-whole.md)
 - [Restored copies of all the disks that had the last epochs, or a false `--lost`, can give an epoch two roots](bugs/restored-copies-sign-again.md)
 - [A sealer that was put back with its memory can give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
 
@@ -55,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (704)
+## Bugs: fixed (706)
 
 ### Lost data
 
@@ -212,6 +213,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A transaction failed its condition on a value that no root ever had](bugs/condition-fails-between-plain-writes.md)
 - [`watch --into --until E` succeeded while the copy held changes from after E](bugs/copy-is-past-until.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
+- [A pipe whose producer died between lines passed for whole](bugs/cut-pipe-passes-for-whole.md)
 - [A table file that was visibly cut short overwrote a value with its fragment](bugs/cut-table-seals-a-fragment.md)
 - [An archive whose index had lost a split said that a record was absent](bugs/damaged-index-misplaces-a-key.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
@@ -341,6 +343,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A C worker that followed the manual hung after a fork](bugs/c-worker-hangs-after-a-fork.md)
 - [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
+- [After a volunteer had left, the death of one machine in three stopped all roots](bugs/departed-volunteer-stops-roots.md)
 - [`dev` waited for ever, in silence, beside an emptied node](bugs/dev-waits-in-silence.md)
 - [Nodes that were drained during an upgrade became keepers again, and switching them off stopped the roots](bugs/drain-during-an-upgrade-stops-roots.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)

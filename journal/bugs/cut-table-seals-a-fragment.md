@@ -8,6 +8,6 @@ Test: The case "CSV cut before its last column" in internal/tools/importer/sourc
 
 **Cause.** A missing line end counted only in a pipe, and a row may lack the columns after those that are used.
 
-**Fix.** A last row that shows both signs is a bad line. A file that is cut within its last column still looks like a whole one, since editors often leave out the last line end.
+**Fix.** A last row that shows both signs is a bad line. A file that is cut within its last column is [another case](cut-value-replaces-the-whole.md).
 
 **Cost.** A whole file whose last row has neither its last columns nor a line end needs one added.

@@ -79,6 +79,13 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		defer confirmer.Close()
 		options.Register = a.registrar(ctx, c, confirmer)
 	}
+	options.Stored = func(key []byte) ([]byte, error) {
+		answer, err := c.Get(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		return answer.Value, nil
+	}
 	source, err := importer.Open(file, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

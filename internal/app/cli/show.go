@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/tools/importer"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -152,8 +153,8 @@ func (a *app) rangePrinter(q verify.Question) *rangePrinter {
 }
 
 func (p *rangePrinter) add(records []verify.Record) error {
-	p.records += len(records)
 	for i := range records {
+		p.records++
 		if _, err := p.out.Write(p.appendLine(p.out.AvailableBuffer(), &records[i])); err != nil {
 			return err
 		}
@@ -164,7 +165,10 @@ func (p *rangePrinter) add(records []verify.Record) error {
 func (p *rangePrinter) appendLine(out []byte, r *verify.Record) []byte {
 	switch keysOnly := p.question.KeysOnly; {
 	case p.app.json:
-		return append(p.appendMembers(append(out, '{'), r), "}\n"...)
+		if out = p.appendMembers(append(out, '{'), r); p.records == 1 {
+			out = append(out, `,"`+importer.RangeStart+`":true`...)
+		}
+		return append(out, "}\n"...)
 	case keysOnly:
 		return fmt.Appendln(out, p.app.showKey(r.Key))
 	}

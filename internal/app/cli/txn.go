@@ -25,11 +25,13 @@ func txnCommand(a *app) *cobra.Command {
 			"shows all the writes, and otherwise none does. FILE has one JSON object for each key, and - is\n" +
 			"standard input. Each has put (with a value), delete or check, and may have if_absent or\n" +
 			"if_value_hash. For raw bytes there are put_hex, delete_hex, check_hex and value_hex.\n" +
+			`From a pipe, the last line must be {"end":true}, which shows that the producer did not die half way.` + "\n" +
 			"Only 'sealed' (exit code 0) is an acknowledgement. The other outcomes are 'refused' (4) and 'unknown' (6).",
 		Example: "  shardroot txn - --save txn.receipt <<END\n" +
 			`  {"put":"release/zlib/1.3","value":"ab12","if_absent":true}` + "\n" +
 			`  {"delete":"draft/zlib"}` + "\n" +
-			`  {"check":"banned/zlib","if_absent":true}` + "\n  END",
+			`  {"check":"banned/zlib","if_absent":true}` + "\n" +
+			`  {"end":true}` + "\n  END",
 		Args: cobra.ExactArgs(1),
 	}
 	retryOf, save := addRetryFlag(cmd, "transaction"), addSaveFlag(cmd)
@@ -61,7 +63,7 @@ func (a *app) readTxn(path string) (client.Txn, error) {
 		return client.Txn{}, err
 	}
 	defer file.Close()
-	t, err := importer.ReadTxn(file, a.hex)
+	t, err := importer.ReadTxn(file, importer.Options{HexKeys: a.hex, Piped: !isRegularFile(file)})
 	if err != nil && !errors.Is(err, importer.ErrTxnTooLarge) {
 		if path == "-" {
 			path = "standard input"

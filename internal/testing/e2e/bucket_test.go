@@ -82,7 +82,7 @@ func TestARegistryIsRestoredFromTheBucketOfItsArchive(t *testing.T) {
 	c.Run(t, "", "keep-history", "kept/").want(t, 0, "")
 	sealAssorted(t, c.Client)
 	for _, value := range []string{"1", "2"} {
-		c.Run(t, fmt.Sprintf(`{"put":"kept/a","value":%q}`+"\n"+`{"put":"plain","value":%[1]q}`+"\n", value), "txn", "-").want(t, 0, "")
+		c.Run(t, fmt.Sprintf(`{"put":"kept/a","value":%q}`+"\n"+`{"put":"plain","value":%[1]q}`+"\n"+txnEnd, value), "txn", "-").want(t, 0, "")
 	}
 	revoked := filepath.Join(t.TempDir(), "gone")
 	c.Run(t, "", "issue", "publisher", "gone", "--prefix", "gone/", "--out", revoked, "--authority", filepath.Join(c.RegistryDir(), registry.AuthorityFile)).want(t, 0, "")

@@ -109,7 +109,9 @@ func (s *oldSite) write(round int) (epoch string) {
 		fmt.Fprintf(&lines, `{"key":"pkg/%03d","value":"%d"}`+"\n", i, round)
 	}
 	s.run(lines.String(), "import", "-")
-	s.run(fmt.Sprintf(`{"put":"kept/a","value":"%d"}`+"\n"+`{"delete":"pkg/%03[1]d"}`+"\n", round), "txn", "-")
+	txn := filepath.Join(s.t.TempDir(), "txn")
+	Check(s.t, os.WriteFile(txn, fmt.Appendf(nil, `{"put":"kept/a","value":"%d"}`+"\n"+`{"delete":"pkg/%03[1]d"}`+"\n", round), 0o600))
+	s.run("", "txn", txn)
 	return fmt.Sprint(s.epoch())
 }
 

@@ -118,7 +118,7 @@ func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 	owner.lines(t, 0, watch("--state", state, "--check-history")...)[0].want(t, "records", 1)
 	owner.text(t, 2, "watch", "--prefix", "Far", "--check-history")
 
-	swapped := sh.with(`{"put":"keys/alice","value":"evil"}`+"\n"+`{"put":"Far","value":"v"}`).last(t, 0, "txn", "-").text("epoch")
+	swapped := sh.withTxn(`{"put":"keys/alice","value":"evil"}`+"\n"+`{"put":"Far","value":"v"}`).last(t, 0, "txn", "-").text("epoch")
 	deleted := sh.last(t, 0, "delete", "keys/alice").text("epoch")
 	back := sh.with(`{"key":"keys/alice","value":"good"}`).last(t, 0, "import", "-").text("epoch")
 	awaitForgotten(t, c, newestEpoch(t, c.Client))
@@ -192,7 +192,7 @@ func testVersionsAreOutOfReach(t *testing.T, sh, unaware shell) {
 			})
 			for _, line := range []string{`{"put_hex":"` + key + `","value":"v"}`, `{"delete_hex":"` + key + `"}`} {
 				try("txn", func(t *testing.T) {
-					publisher.with(line+"\n"+`{"put":"Half","value":"v"}`).last(t, exitRefused, "txn", "-").want(t, "reason", "bad_input")
+					publisher.withTxn(line+"\n"+`{"put":"Half","value":"v"}`).last(t, exitRefused, "txn", "-").want(t, "reason", "bad_input")
 				})
 			}
 		}

@@ -74,6 +74,11 @@ func (s shell) last(t *testing.T, code int, args ...string) object {
 
 func (s shell) with(stdin string) shell { return shell{s.config, stdin} }
 
+// withTxn returns a shell that pipes some lines of a transaction, and then its end.
+func (s shell) withTxn(lines string) shell { return s.with(lines + "\n" + txnEnd) }
+
+const txnEnd = `{"end":true}`
+
 // changeConfig returns a shell with a changed copy of the config.
 func (s shell) changeConfig(t *testing.T, change func(*client.Config)) shell {
 	t.Helper()

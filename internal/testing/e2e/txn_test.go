@@ -41,7 +41,7 @@ func spreadKeys(t *testing.T, c *Cluster, name string, n int) (keys [][]byte) {
 func testPublish(t *testing.T, sh shell) {
 	sh.last(t, 0, "put", "Owner/zlib", "ann")
 	sh.last(t, 0, "put", "draft/zlib", "soon")
-	publish := sh.with(fmt.Sprintf("\ufeff%s\r\n\r\n%s\r\n"+`{"check":"Owner/zlib","if_value_hash":"%x"}`,
+	publish := sh.withTxn(fmt.Sprintf("\ufeff%s\r\n\r\n%s\r\n"+`{"check":"Owner/zlib","if_value_hash":"%x"}`,
 		`{"put":"release/zlib/1.3","value":"ab12","if_absent":true}`, `{"delete":"draft/zlib"}`, sha256.Sum256([]byte("ann"))))
 	receipt := filepath.Join(t.TempDir(), "receipt")
 	sealed := publish.last(t, 0, "txn", "-", "--save", receipt)
@@ -83,7 +83,7 @@ func testTxnRefusals(t *testing.T, c *Cluster, sh shell) {
 		first + put("a", 1<<20+1): "values have at most",
 		first + put("a", 1<<20) + put("b", 1<<20): "at most 2097152",
 	} {
-		refusal := sh.with(input).last(t, exitRefused, "txn", "-")
+		refusal := sh.withTxn(input).last(t, exitRefused, "txn", "-")
 		if refusal.want(t, "outcome", "refused", "reason", "bad_input"); !strings.Contains(refusal.text("detail"), want) {
 			t.Errorf("got %.200v, want %q", refusal, want)
 		}
@@ -94,8 +94,8 @@ func testTxnRefusals(t *testing.T, c *Cluster, sh shell) {
 
 	issued := c.Run(t, "", "issue", "publisher", "acme", "--prefix=acme/", "--out", filepath.Join(t.TempDir(), "acme"), "--json")
 	acme := shell{config: objectsIn(t, issued.Stdout)[0].text("config")}
-	acme.with(first+put("Zeta", 1)).last(t, exitRefused, "txn", "-").want(t, "reason", "forbidden")
-	acme.with(put("acme/x", 1)+`{"check":"Zeta","if_absent":true}`).last(t, 0, "txn", "-")
+	acme.withTxn(first+put("Zeta", 1)).last(t, exitRefused, "txn", "-").want(t, "reason", "forbidden")
+	acme.withTxn(put("acme/x", 1)+`{"check":"Zeta","if_absent":true}`).last(t, 0, "txn", "-")
 	sh.last(t, 3, "get", "acme/never")
 
 	issued = c.Run(t, "", "issue", "publisher", "slow", "--all-keys", "--rate=1", "--out", filepath.Join(t.TempDir(), "slow"), "--json")
@@ -103,7 +103,7 @@ func testTxnRefusals(t *testing.T, c *Cluster, sh shell) {
 	for _, key := range spreadKeys(t, c, "slow", client.MaxTxnKeys) {
 		wide += fmt.Sprintf(`{"put_hex":"%x","value":""}`+"\n", key)
 	}
-	shell{objectsIn(t, issued.Stdout)[0].text("config"), wide}.last(t, 0, "txn", "-")
+	shell{objectsIn(t, issued.Stdout)[0].text("config"), wide + txnEnd}.last(t, 0, "txn", "-")
 }
 
 func testLargestTxn(t *testing.T, c *Cluster) {

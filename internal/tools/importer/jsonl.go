@@ -23,7 +23,15 @@ type jsonSource struct {
 	in *lines
 	Options
 	confirm func(epoch uint64) error // of the present run of a watch, or nil
+	// openRanges is how many outputs of range --json have shown their first record, and not their last line.
+	openRanges int
 }
+
+// RangeStart is the member that marks the first record in the output of range --json.
+const RangeStart = "starts_range"
+
+var errRangeCut = errors.New("it is from range --json and lacks the last line of that, so records may be missing; " +
+	"a filter must keep that line, or drop the member " + RangeStart)
 
 // hashMember stands in the place of the value with --keys-only.
 const hashMember = "value_hash"
@@ -35,17 +43,21 @@ type jsonLine struct {
 	offer, stepTo json.RawMessage
 	// Only a line without a value can be one of these.
 	deletes, namesRoot, keysOnly, startsWatch bool
+	// opens is 1 for a range's first record, and -1 for the last line of a range that has one.
+	opens int
 }
 
 func (s *jsonSource) Next() (Record, error) {
 	for {
 		line, err := s.in.next()
-		if err != nil {
+		if isEnd(err) && s.openRanges > 0 {
+			return Record{}, errRangeCut
+		} else if err != nil {
 			return Record{}, err
 		}
 		// Each of several joined files may start with a mark.
 		l, err := s.parse(bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))))
-		if err == nil && l.keysOnly && !names(hashMember, s.ValueColumn) {
+		if s.openRanges += l.opens; err == nil && l.keysOnly && !names(hashMember, s.ValueColumn) {
 			return Record{}, fmt.Errorf("line %d: it is from watch --keys-only, which prints no values to import", s.in.number)
 		} else if err == nil && l.startsWatch && !l.keysOnly && names(hashMember, s.ValueColumn) {
 			return Record{}, fmt.Errorf("line %d: it starts a watch without --keys-only, or one of an earlier release, so its puts may have no %s to import", s.in.number, hashMember)
@@ -125,6 +137,9 @@ func (s *jsonSource) parseWhole(line []byte) (l jsonLine, err error) {
 	}
 	l.Key, l.KeyHex = member(s.KeyColumn), member(s.KeyColumn+hexSuffix)
 	l.Value, l.ValueHex = member(s.ValueColumn), member(s.ValueColumn+hexSuffix)
+	if member(RangeStart) != nil {
+		l.opens = 1
+	}
 	if l.Value != nil || l.ValueHex != nil {
 		return l, err
 	}
@@ -139,8 +154,11 @@ func (s *jsonSource) parseWhole(line []byte) (l jsonLine, err error) {
 	if l.Key != nil || l.KeyHex != nil {
 		l.deletes = string(event) == `"delete"` || string(member("delete")) == "true"
 	} else {
-		l.namesRoot = member("complete") != nil && member("proof_bytes") != nil || event != nil && member("epoch") != nil && member("root") != nil ||
-			string(event) == `"version"`
+		endsRange := member("complete") != nil && member("proof_bytes") != nil
+		if endsRange && string(member("records")) != "0" {
+			l.opens = -1
+		}
+		l.namesRoot = endsRange || event != nil && member("epoch") != nil && member("root") != nil || string(event) == `"version"`
 	}
 	return l, err
 }

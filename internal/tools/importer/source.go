@@ -41,6 +41,9 @@ type Options struct {
 	// Piped says that the input also ends if its producer dies, as a pipe does. A key or
 	// value that nothing follows, not even a line end, may then be a fragment.
 	Piped bool
+	// Stored, unless nil, returns the value that a key has now, which is nil if it has none. It is asked
+	// about a file's last row if that has no line end.
+	Stored func(key []byte) ([]byte, error)
 	// Register, unless nil, is given the member "confirm" of a watch's start line before any more is read. Unless
 	// it returns nil, Run calls the result with the epoch of each step whose lines are sealed, as all earlier ones are.
 	Register func(offer json.RawMessage) (confirm func(epoch uint64) error, err error)
@@ -85,7 +88,9 @@ func Open(r io.Reader, o Options) (Source, error) {
 	o.Format = cmp.Or(o.Format, Auto)
 	o.KeyColumn, o.ValueColumn = cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value")
 	in, first, err := firstLine(r, o.Encoding)
-	if isEnd(err) {
+	if isEnd(err) && o.Piped {
+		return nil, errors.New("the input ended before its first line, so its producer may have failed")
+	} else if isEnd(err) {
 		return &jsonSource{in: in, Options: o}, nil
 	} else if err != nil {
 		return nil, err

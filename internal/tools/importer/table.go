@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -181,6 +182,7 @@ type tableSource struct {
 	table      *Table
 	key, value column
 	piped      bool
+	stored     func(key []byte) ([]byte, error)
 }
 
 type column struct {
@@ -199,7 +201,7 @@ func openTableSource(in *lines, first string, o Options) (Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &tableSource{table: table, piped: o.Piped}
+	s := &tableSource{table: table, piped: o.Piped, stored: o.Stored}
 	s.key, _ = findColumn(table.Header, o.KeyColumn)
 	s.key.isHex = s.key.isHex || o.HexKeys
 	s.value, _ = findColumn(table.Header, o.ValueColumn)
@@ -231,9 +233,26 @@ func (s *tableSource) Next() (Record, error) {
 	case onlySpaces(r.cells) && !strings.Contains(r.text, `"`):
 		err = errors.New("its fields have only spaces; delete it, or if they are data, quote them in CSV or use JSON Lines")
 	default:
-		return newRecord(r.line, s.key.of(r.cells), s.value.of(r.cells))
+		record, bad := newRecord(r.line, s.key.of(r.cells), s.value.of(r.cells))
+		if bad != nil || !r.unended || len(r.cells) != s.value.index+1 || s.stored == nil {
+			return record, bad
+		} else if err = s.checkWhole(record); err == nil {
+			return record, nil
+		}
 	}
 	return Record{}, &LineError{r.line, err}
+}
+
+// checkWhole returns nil unless a value that ends the file may be a fragment of the one that it would replace.
+// Editors leave out the last line end, so that alone shows no cut.
+func (s *tableSource) checkWhole(r Record) error {
+	switch stored, err := s.stored(r.Key); {
+	case err != nil:
+		return fmt.Errorf("the file ends without a line end, so it may have been cut short, and the key's value could not be compared (%w); if it is whole, add a line end", err)
+	case len(stored) > len(r.Value) && bytes.HasPrefix(stored, r.Value):
+		return errors.New("the file ends without a line end and with only the start of the value that the key has, so it may have been cut short; if it is whole, add a line end")
+	}
+	return nil
 }
 
 // isEmpty reports whether r is a blank line, or a spreadsheet's empty row. Neither could be a record.

@@ -20,14 +20,16 @@ import (
 //	{"put":"release/zlib/1.3","value":"ab12","if_absent":true}
 //	{"delete":"draft/zlib"}
 //	{"check":"owner/zlib","if_value_hash":"c4…"}
+//	{"end":true}
 //
+// The last line shows that none is missing, and only a pipe needs it.
 // Keys and values are spelled as in an import. Other members are refused, since a misspelt
 // condition must not lapse.
 
 var (
 	verbs      = []string{"put", "delete", "check"}
 	txnMembers = []string{
-		"put", "delete", "check", "value", "if_absent", "if_value_hash", "put_hex", "delete_hex", "check_hex", "value_hex",
+		"put", "delete", "check", "value", "if_absent", "if_value_hash", "put_hex", "delete_hex", "check_hex", "value_hex", "end",
 	}
 )
 
@@ -42,9 +44,12 @@ const (
 var ErrTxnTooLarge = fmt.Errorf("the input is larger than a transaction, which has at most %d keys, "+
 	"%d bytes of keys and values, and %d bytes in a value", client.MaxTxnKeys, client.MaxTxnBytes, client.MaxValueBytes)
 
+var errTxnUnended = errors.New(`it lacks the last line {"end":true}, so it may have been cut short; if it is whole, add that, or give a file`)
+
 // ReadTxn reads a whole transaction, and stops at the first bad line with a *LineError.
-// hexKeys says that all keys are in hex. The result has yet to be validated.
-func ReadTxn(r io.Reader, hexKeys bool) (t client.Txn, _ error) {
+// Of the options it uses HexKeys and Piped. The result has yet to be validated.
+func ReadTxn(r io.Reader, o Options) (t client.Txn, _ error) {
+	ended := false
 	limited := &io.LimitedReader{R: r, N: maxTxnText}
 	in, line, err := firstLine(limited, nil)
 	if err == nil && bytes.TrimSpace(line)[0] == '[' {
@@ -55,7 +60,19 @@ func ReadTxn(r io.Reader, hexKeys bool) (t client.Txn, _ error) {
 		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) == 0 {
 			continue
 		}
-		if err := addLine(&t, line, hexKeys); err != nil {
+		members, err := parseTxnLine(line)
+		switch {
+		case err != nil:
+		case ended:
+			err = errors.New("it follows the transaction's end")
+		case members["end"] == nil:
+			err = addLine(&t, members, o.HexKeys)
+		case len(members) > 1 || string(members["end"]) != "true":
+			err = errors.New(`the end is the line {"end":true}, with nothing else`)
+		default:
+			ended = true
+		}
+		if err != nil {
 			return client.Txn{}, &LineError{in.number, err}
 		}
 		if len(t.Writes)+len(t.Checks) > maxTxnLines {
@@ -67,6 +84,8 @@ func ReadTxn(r io.Reader, hexKeys bool) (t client.Txn, _ error) {
 		return client.Txn{}, ErrTxnTooLarge
 	case !isEnd(err):
 		return client.Txn{}, err
+	case o.Piped && !ended:
+		return client.Txn{}, errTxnUnended
 	}
 	return t, nil
 }
@@ -131,11 +150,7 @@ func (l txnLine) condition(w *client.Write) error {
 	return nil
 }
 
-func addLine(t *client.Txn, text []byte, hexKeys bool) error {
-	line, err := parseTxnLine(text)
-	if err != nil {
-		return err
-	}
+func addLine(t *client.Txn, line txnLine, hexKeys bool) (err error) {
 	given := slices.DeleteFunc(slices.Clone(verbs), func(verb string) bool { return !line.has(verb) })
 	if len(given) != 1 {
 		return errors.New("it must have exactly one of put, delete and check")

@@ -50,11 +50,11 @@ func TestATransactionIsReadHoweverItWasSaved(t *testing.T) {
 		"UTF-16LE":     inUTF16(binary.LittleEndian),
 		"UTF-16BE":     inUTF16(binary.BigEndian),
 	} {
-		if got, err := ReadTxn(strings.NewReader(text), false); err != nil || !reflect.DeepEqual(got, want) {
+		if got, err := ReadTxn(strings.NewReader(text), Options{}); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
-	got, err := ReadTxn(strings.NewReader(`{"put":"6b","value":"6b"}`), true)
+	got, err := ReadTxn(strings.NewReader(`{"put":"6b","value":"6b"}`), Options{HexKeys: true})
 	if err != nil || string(got.Writes[0].Key) != "k" || string(got.Writes[0].Value) != "6b" {
 		t.Errorf("with keys in hex: got %+v, %v", got, err)
 	}
@@ -83,13 +83,13 @@ func TestABadLineOfATransactionIsNamed(t *testing.T) {
 		`{"put":"k","value":"v`:                                           "cut short",
 		`{"delete":"k"}{"delete":"l"}`:                                    "more follows",
 	} {
-		got, err := ReadTxn(strings.NewReader(sampleTxn+line), false)
+		got, err := ReadTxn(strings.NewReader(sampleTxn+line), Options{})
 		if bad, ok := errors.AsType[*LineError](err); !ok || bad.Line != 6 || !strings.Contains(err.Error(), want) || got.Writes != nil {
 			t.Errorf("%s: got %v, want %q", line, err, want)
 		}
 	}
 	broken := errors.New("broken")
-	if got, err := ReadTxn(io.MultiReader(strings.NewReader(sampleTxn), iotest.ErrReader(broken)), false); !errors.Is(err, broken) {
+	if got, err := ReadTxn(io.MultiReader(strings.NewReader(sampleTxn), iotest.ErrReader(broken)), Options{}); !errors.Is(err, broken) {
 		t.Errorf("input that fails: got %+v, %v", got, err)
 	}
 }
@@ -108,18 +108,38 @@ func TestInputBeyondAnyTransactionIsNotReadToItsEnd(t *testing.T) {
 		"blank lines": io.MultiReader(strings.NewReader(sampleTxn), endless(strings.Repeat(" ", 99)+"\n")),
 		"a long line": strings.NewReader(fmt.Sprintf(`{"put":"k","value":"%s"}`, strings.Repeat("v", maxLineBytes))),
 	} {
-		if _, err := ReadTxn(input, false); !errors.Is(err, ErrTxnTooLarge) {
+		if _, err := ReadTxn(input, Options{}); !errors.Is(err, ErrTxnTooLarge) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
 
 // Each line that is not blank becomes one write or check, or else nothing does.
+func TestAPipedTransactionIsTakenOnlyWithItsEnd(t *testing.T) {
+	const end = `{"end":true}`
+	whole := sampleTxn + end
+	for cut := range len(whole) {
+		if got, err := ReadTxn(strings.NewReader(whole[:cut]), Options{Piped: true}); err == nil {
+			t.Fatalf("cut at byte %d: got %+v", cut, got)
+		}
+	}
+	for _, piped := range []bool{false, true} {
+		if got, err := ReadTxn(strings.NewReader(whole+"\r\n\n"), Options{Piped: piped}); err != nil || len(got.Writes)+len(got.Checks) != 5 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+		for _, last := range []string{`{"end":false}`, `{"end":true,"delete":"a"}`, end + "\n" + `{"delete":"a"}`, end + "\n" + end} {
+			if got, err := ReadTxn(strings.NewReader(sampleTxn+last), Options{Piped: piped}); err == nil {
+				t.Errorf("%s: got %+v", last, got)
+			}
+		}
+	}
+}
+
 func FuzzReadTxn(f *testing.F) {
 	f.Add(sampleTxn, false)
 	f.Add("\xff\xfe{\x00}\x00", true)
 	f.Fuzz(func(t *testing.T, text string, hexKeys bool) {
-		got, err := ReadTxn(strings.NewReader(text), hexKeys)
+		got, err := ReadTxn(strings.NewReader(text), Options{HexKeys: hexKeys})
 		lines := 0
 		for line := range strings.Lines(text) {
 			lines += min(1, strings.Count(line, "{"))
