@@ -72,6 +72,8 @@ type member struct {
 	located     sync.Map // the peers whose addresses it has learned since its start
 	serving     sync.RWMutex
 	stop        func()
+	// reports, unless nil, is shown each report before the sealer is.
+	reports func(*wire.ArchiveReport)
 }
 
 func newWorld(tb testing.TB, o readstest.Options) *world {
@@ -185,7 +187,7 @@ func (w *world) sealRandom(epochs int) {
 func (w *world) join(keys wire.KeyRange) *member {
 	m := &member{world: w, fs: vfs.NewMem(), dir: "volumes", memoryBytes: 32 << 20}
 	w.edit(func(d *wire.Archives) {
-		m.id = wire.Archive(len(d.All) + 1)
+		m.id = wire.Archive(len(w.members) + 1)
 		w.members[m.id] = m
 		d.All = append(d.All, wire.ArchiveInfo{
 			PeerInfo: wire.PeerInfo{ID: m.id, URL: "http://" + m.id.String() + ".invalid"}, Keys: keys, Joined: d.WindowStart,
@@ -219,6 +221,9 @@ func (m *member) openUnleased() *member {
 			_, asksStatement := request.(*wire.StatementRequest)
 			if _, located := m.located.Load(to); asksStatement && !located && !to.IsSealer() {
 				return nil, errors.New("its address is unknown")
+			}
+			if r, ok := request.(*wire.ArchiveReport); ok && m.reports != nil {
+				m.reports(r)
 			}
 			return w.call(m.id, to, request)
 		},
