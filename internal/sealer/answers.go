@@ -164,8 +164,12 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (reply 
 			return s.chronicler.AnswerRoots(r), nil
 		}
 	case *wire.CharterRequest:
-		if from.IsArchive() {
+		if from.IsArchive() || from.IsSealer() {
 			return s.archiving.SignCharter(p.State, r)
+		}
+	case *wire.CharterRelay:
+		if _, known := p.State.Peer(r.To); from.IsArchive() && r.To.IsSealer() && known {
+			return s.Ask(r.To, &r.CharterRequest)
 		}
 	case *wire.EpochRequest:
 		if s.Aside == nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 // This file holds what a backup needs of the sealers' log beside the roots.
 
-func init() { register(215, &CharterRequest{}, &SignedCharter{}) }
+func init() { register(215, &CharterRequest{}, &SignedCharter{}, &CharterRelay{}) }
 
 // A Charter is what operators have decided about a registry, and a restored one must keep.
 type Charter struct {
@@ -78,6 +79,18 @@ func (r *CharterRequest) Walk(c *codec.C) {
 	r.Have.Walk(c)
 }
 
+// A CharterRelay asks a sealer to put a CharterRequest to another, which the sender cannot reach.
+type CharterRelay struct {
+	To Peer
+	CharterRequest
+}
+
+// Walk implements codec.Walker.
+func (r *CharterRelay) Walk(c *codec.C) {
+	codec.Uint(c, &r.To)
+	r.CharterRequest.Walk(c)
+}
+
 // A SignedCharter has the word of an epoch's sealers that a Charter held at some time since that epoch.
 type SignedCharter struct {
 	Epoch      uint64
@@ -115,6 +128,32 @@ func (s *SignedCharter) Sign(charter *Charter, private ed25519.PrivateKey) error
 		s.Appointment = append(s.Appointment, Signature(signature))
 	}
 	return nil
+}
+
+// Join adds those of another's signatures that are sound, and that s lacks. The other must have the same Text.
+func (s *SignedCharter) Join(other *SignedCharter, key *verify.RegistryKey) error {
+	charter := new(Charter)
+	if err := codec.Decode(s.Text, charter); err != nil {
+		return err
+	}
+	key, err := charter.Follow(key)
+	if err != nil {
+		return err
+	}
+	own, _ := verify.ParseRegistryKey(charter.RegistryKey) // It has just passed.
+	s.Signatures = withSound(s.Signatures, other.Signatures, key.Sealers(s.Epoch), s.Message(key))
+	s.Appointment = withSound(s.Appointment, other.Appointment, own.Sealers(math.MaxUint64), own.AppointmentText(charter.RecoveryKeys))
+	return nil
+}
+
+func withSound(all, more []Signature, sealers []ed25519.PublicKey, text []byte) []Signature {
+	for _, s := range more[:min(len(more), len(sealers))] {
+		if int(s.Sealer) < len(sealers) && !slices.ContainsFunc(all, func(had Signature) bool { return had.Sealer == s.Sealer }) &&
+			ed25519.Verify(sealers[s.Sealer], text, s.Bytes[:]) {
+			all = append(all, s)
+		}
+	}
+	return all
 }
 
 // inOrder returns signatures as package verify takes them.
