@@ -78,12 +78,13 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(volume.Source) (wire.
 				failure = err
 			}
 		}
-		if errors.Is(failure, objects.ErrDamaged) {
+		spoilt := errors.Is(failure, objects.ErrDamaged) || errors.Is(failure, bucket.ErrUnreadable)
+		if spoilt {
 			if reply, err := answer(v.Remains()); err == nil {
 				return reply, nil
 			}
 		}
-		if errors.Is(failure, volume.ErrDamaged) || errors.Is(failure, objects.ErrDamaged) {
+		if errors.Is(failure, volume.ErrDamaged) || spoilt {
 			if bridge := v.Bridge(epoch); bridge != nil {
 				if reply, err := answer(bridge); err == nil {
 					return reply, nil
@@ -113,7 +114,7 @@ func (c caused) Unwrap() []error { return []error{c.Failure, c.cause} }
 func failureOf(err error) *wire.Failure {
 	if failure, ok := errors.AsType[*wire.Failure](err); ok {
 		return failure
-	} else if volume.MayPass(err) || errors.Is(err, bucket.ErrSilent) || errors.Is(err, bucket.ErrRefused) {
+	} else if volume.MayPass(err) || bucket.MayPass(err) {
 		return &wire.Failure{Code: wire.Waiting, Detail: err.Error()}
 	}
 	return &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}

@@ -10,6 +10,7 @@ package archivist
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -174,8 +175,7 @@ func Open(cfg Config) (*Archive, error) {
 	a.key.Store(key)
 	a.awaited.Store(wire.NoEpoch)
 	a.shelf = objects.NewShelf(bucket.NewFolder(cfg.FS, cfg.ObjectsDir), cfg.Bucket, objects.LastLog(key), cfg.Self)
-	a.backups.older, a.backups.sweep = make(chan struct{}, olderAtOnce), make(chan struct{}, 1)
-	a.backups.last.Store(new(wire.Backup))
+	a.backups.open()
 	a.statements = statements.Open(cfg.FS, cfg.Dir, cfg.Log)
 	if durable.SyncDir(cfg.FS, cfg.Dir) == nil { // The last process may have died before it made the file's name durable.
 		a.storedStatement.Store(a.statements.Annexed())
@@ -242,6 +242,17 @@ const lagBeats = 2 * wire.ReportEpochs
 
 // InService reports whether the sealers still take this archive's reports.
 func (a *Archive) InService() bool { return a.reported.Load() }
+
+// ErrTwin ends an archive whose recorded address leads to a copy of it. Both would report, and store objects, under one name.
+var ErrTwin = errors.New("another process runs as this archive")
+
+// Recorded returns this archive as the sealers last listed it, which may be at another address than its folder has.
+func (a *Archive) Recorded() wire.PeerInfo {
+	if d := a.directory.Load(); d != nil {
+		return d.Find(a.cfg.Self).PeerInfo
+	}
+	return wire.PeerInfo{}
+}
 
 // Ready returns why the archive could not stand in for another, or nil. While it has a lease, it serves what it has all the same.
 func (a *Archive) Ready() error {

@@ -1,7 +1,6 @@
 package archivist
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -35,18 +35,31 @@ var errUnfinished = errors.New("the backup is not whole yet")
 type backups struct {
 	// troubles has the last error of each of them, by its name.
 	troubles sync.Map
-	// tended has the runs that a routine is seeing to, with how far each is backed up, and
-	// retired those whose volumes this process has deleted. Both are by name.
+	// tended has the names of the runs that a routine is seeing to, and retired the IDs of those whose volumes this process has deleted.
 	tended, retired sync.Map
 	older           chan struct{}
-	sweep           chan struct{}
+	// These wake a routine, and surveyed follows each survey.
+	sweep, roots, survey, surveyed chan struct{}
+
+	// found is nil until a survey has succeeded. alarms counts the troubles that have ended, in which objects may have gone.
+	found    atomic.Pointer[surveyed]
+	alarms   atomic.Uint64
+	missedAt atomic.Pointer[time.Time]
+	// unswept says why it is not known what the objects have. It is nil once that has been.
+	unswept atomic.Pointer[error]
 
 	lostObjects atomic.Uint64
 	last        atomic.Pointer[wire.Backup]
 }
 
-// A standing is how far one run is backed up. The epochs from end up to idleEnd have changed no record.
-type standing struct{ end, idleEnd uint64 }
+func (b *backups) open() {
+	b.older = make(chan struct{}, olderAtOnce)
+	for _, wake := range []*chan struct{}{&b.sweep, &b.roots, &b.survey, &b.surveyed} {
+		*wake = make(chan struct{}, 1)
+	}
+	b.unswept.Store(&errUnswept)
+	b.last.Store(new(wire.Backup))
+}
 
 // persist calls try until ctx ends. After a success it pauses for as long as rest does.
 func (a *Archive) persist(ctx context.Context, name string, try func() error, rest func()) {
@@ -67,11 +80,15 @@ func (a *Archive) persist(ctx context.Context, name string, try func() error, re
 	}
 }
 
+// untrouble has the next survey list all again after a fault, since a bucket that is back need not have what it had.
 func (a *Archive) untrouble(name string) {
-	if last, had := a.backups.troubles.LoadAndDelete(name); had && !errors.Is(last.(error), errUnfinished) {
+	if last, had := a.backups.troubles.Load(name); had && !errors.Is(last.(error), errUnfinished) {
+		a.shelf.Doubt()
+		a.backups.alarms.Add(1)
 		a.cfg.Log.Info("backing up again", "what", name)
-		a.reportSoon()
+		defer a.reportSoon()
 	}
+	a.backups.troubles.Delete(name)
 }
 
 func (a *Archive) lostObject(err error) {
@@ -93,10 +110,10 @@ func (a *Archive) tendVolumes(ctx context.Context) {
 			}
 		}
 		for _, v := range slices.Backward(all) {
-			if name := v.Run().Name(); stops[v] == nil {
+			if name := v.Run().Name(); stops[v] == nil && !a.isBorrowed(v) {
 				ctx, stop := context.WithCancel(ctx)
 				stops[v] = stop
-				a.backups.tended.Store(name, standing{})
+				a.backups.tended.Store(name, true)
 				running.Go(func() {
 					defer nudge(a.backups.sweep)
 					defer a.backups.tended.Delete(name)
@@ -108,9 +125,11 @@ func (a *Archive) tendVolumes(ctx context.Context) {
 }
 
 func (a *Archive) tend(ctx context.Context, v *volume.Volume) {
+	assert.That(!a.isBorrowed(v), "nothing is put under another archive's name")
+	listedAt := time.Now()
 	a.persist(ctx, "volume "+v.Run().Name(), func() (err error) {
 		for more := true; more && err == nil; {
-			more, err = a.tendOnce(ctx, v)
+			more, err = a.tendOnce(ctx, v, &listedAt)
 		}
 		return err
 	}, func() {
@@ -125,7 +144,7 @@ func (a *Archive) tend(ctx context.Context, v *volume.Volume) {
 }
 
 // tendOnce sends a volume's outbox, and does a bounded piece of its other work. It reports whether more is left.
-func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume) (more bool, _ error) {
+func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume, listedAt *time.Time) (more bool, _ error) {
 	if v != a.library.Last() {
 		select {
 		case a.backups.older <- struct{}{}:
@@ -135,30 +154,24 @@ func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume) (more bool, _ 
 		}
 	}
 	run := v.Run()
-	if err := run.List(ctx); err != nil {
+	if now := time.Now(); a.missedSince(*listedAt) {
+		if err := run.ListAgain(ctx, a.lostObject); err != nil {
+			return false, err
+		}
+		*listedAt = now
+	} else if err := run.List(ctx); err != nil {
 		return false, err
 	}
 	v.Reconcile()
 	if err := run.Upload(ctx, a.lostObject); err != nil {
 		return false, err
 	}
-	a.noteStanding(run)
 	// A damaged volume is copied, and one with purged epochs too. Those must not get into a bucket meanwhile.
 	if len(v.Unexported()) > 0 && !v.Damaged() && !a.holdsPurged(v) {
 		a.backups.troubles.LoadOrStore("volume "+run.Name(), errUnfinished)
 		return true, v.Export(ctx)
 	}
 	return run.Pack(ctx, a.lostObject)
-}
-
-func (a *Archive) noteStanding(run *objects.Run) {
-	var now standing
-	if x := run.Extent(); len(x.BackedUp) > 0 {
-		now.end = x.BackedUp[len(x.BackedUp)-1].End
-	}
-	if old, _ := a.backups.tended.Swap(run.Name(), now); old == (standing{}) && now.end > 0 {
-		nudge(a.backups.sweep)
-	}
 }
 
 // awaitBackup returns once a new volume's first epoch is at home, or cannot get there now.
@@ -184,35 +197,6 @@ func troubleOf(err error) wire.BackupTrouble {
 		return wire.BackupLacksRoom
 	}
 	return wire.BackupFails
-}
-
-// reviewBackup returns what a report says of the backup. Its age goes by the sealers' clock.
-func (a *Archive) reviewBackup() wire.Backup {
-	d := a.directory.Load()
-	self, b, asGoodEnd := d.Find(a.cfg.Self), wire.Backup{InBucket: a.shelf.HasBucket()}, uint64(0)
-	b.Charter = *cmp.Or(a.charter.Load(), new(wire.Hash))
-	for _, value := range a.backups.tended.Range {
-		s := value.(standing)
-		b.End, asGoodEnd = max(b.End, s.end), max(asGoodEnd, s.end, s.idleEnd)
-	}
-	for _, err := range a.backups.troubles.Range {
-		b.Trouble = max(b.Trouble, troubleOf(err.(error)))
-	}
-	if b.End == 0 && b.InBucket && self.Backup.InBucket && b.Trouble == wire.BucketSilent {
-		b.End, asGoodEnd = self.Backup.End, self.Backup.End // It has not answered since the start.
-	}
-	since := max(asGoodEnd, 1) - 1
-	if asGoodEnd == 0 {
-		since = self.Joined
-	}
-	b.Age = time.Duration(d.Epoch-min(d.Epoch, since)) * a.cfg.Settings.EpochInterval
-	if held := a.statements.Annexed(); held != nil && held.Epoch+a.cfg.Settings.EpochsFor(wire.ReportEpochs) >= d.Epoch {
-		if root, err := a.Root(since); err == nil {
-			b.Age = max(0, held.Time.Sub(root.Time))
-		}
-	}
-	a.backups.last.Store(&b)
-	return b
 }
 
 // scrubObjects looks for objects that are damaged or missing. Each read of a bucket is paid for, so unless all are

@@ -231,7 +231,8 @@ func TestARealBucketsFaultsCostOnlyTime(t *testing.T) {
 		}
 		m.isTroubled(want)
 		w.eventually("the backup is old", func() bool { return m.reported().Backup.Age >= hold*interval })
-		if got := m.reported().Backup.End; got != before+1 {
+		// A bucket that alters every read brings nothing back, which a survey finds once it has to read the charter.
+		if got := m.reported().Backup.End; got != before+1 && (want != wire.BucketAlters || got != 0) {
 			t.Errorf("while %v, it reports a backup that ends at %d, want %d", want, got, before+1)
 		}
 		m.kill()
@@ -367,7 +368,7 @@ func TestExpiryReachesTheObjectsOnlyBehindAWholeSnapshot(t *testing.T) {
 		w.eventually("the epoch is stored", func() bool { return m.reported().Next > w.epoch() })
 	}
 	w.eventually("the first volume has expired", func() bool { return m.library.Find(2) == nil })
-	w.must(m.sweep(t.Context()))
+	w.must(m.newSweeper().sweep(t.Context()))
 	w.replays(store, 2, 2)
 
 	store.full.Store(false)

@@ -152,7 +152,7 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 	mayCut := true // Only the oldest epochs are given up.
 	for _, v := range u.library.All() {
 		u.enforce(u.limits)
-		isLast := v == u.library.Last()
+		isLast := v == u.library.Last() && (u.library.Room() == nil || !u.isSpent(v))
 		if v.SetPurged(!isLast && !v.BeingWritten() && u.holdsPurged(v)); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
 			mayCut = false
 			continue
@@ -170,9 +170,17 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 	return nil
 }
 
+// isSpent reports whether all of v has expired, or it alone passes the disk budget. On a full disk it
+// then goes even if it is the last, since the next could never begin. Its objects stay until that is backed up.
+func (a *Archive) isSpent(v *volume.Volume) bool {
+	d, has := a.directory.Load(), v.Epochs()
+	return has.First < has.End && len(d.Leased.Within(has)) == 0 &&
+		(has.End <= a.oldest.Load() || d.Retention.DiskBytes > 0 && v.BudgetBytes() > d.Retention.DiskBytes)
+}
+
 // retire deletes a volume, and leaves its objects to the sweep. Any goroutine may call it.
 func (f *filler) retire(v *volume.Volume) error {
-	f.backups.retired.Store(v.Run().Name(), true)
+	f.backups.retired.Store(v.Run().ID(), true)
 	defer f.rescued.Delete(v)
 	return f.library.Delete(v)
 }

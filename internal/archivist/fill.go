@@ -1,12 +1,14 @@
 package archivist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
@@ -51,6 +53,8 @@ type filler struct {
 
 	// rescued has, for each damaged volume, epochs that it has no shard of that the sound ones lack.
 	rescued sync.Map
+	// refused has the epochs of which no source has given every shard.
+	refused atomic.Pointer[wire.EpochSet]
 }
 
 func (f *filler) run(ctx context.Context) {
@@ -252,6 +256,9 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	p := f.puller
 	err = pull(p)
 	if f.unsure = f.unsure || someSaid(err, wire.Waiting); err == nil {
+		if len(p.lacked) > 0 && !slices.ContainsFunc(p.lacked, func(c *change) bool { return !isLasting(c.err) }) {
+			f.noteRefused(p.epoch - 1)
+		}
 		f.noteStored(p.epoch-1, offered, slices.ContainsFunc(p.lacked, func(c *change) bool { return !isNowhere(p.epoch-1, c, offered) }))
 	}
 	switch {
@@ -263,6 +270,9 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		}
 	case mayBeDamage(err) && !awaitsBucket(err):
 		if f.failures++; f.failures >= maxFailures || (p.epoch < oldest || f.stride > 0) && p.sealed == nil {
+			if isLasting(err) {
+				f.noteRefused(p.epoch)
+			}
 			f.passOver(ctx, p.epoch, wanted, offered)
 		}
 	}
@@ -293,12 +303,30 @@ func (f *filler) noteReplay(v *volume.Volume, from uint64) {
 // awaitsBucket reports whether this archive's own objects were among the sources that failed, and only for now.
 func awaitsBucket(err error) bool {
 	failures, _ := errors.AsType[unsupplied](err)
-	all := errors.Join(failures...)
-	return errors.Is(all, bucket.ErrSilent) || errors.Is(all, bucket.ErrRefused)
+	return bucket.MayPass(errors.Join(failures...))
 }
 
 func mayBeDamage(err error) bool {
 	return someAreDamaged(err) || someSaid(err, wire.NotHeld)
+}
+
+// isLasting reports whether every source has answered, and for no reason that may pass.
+func isLasting(err error) bool {
+	failures, _ := errors.AsType[unsupplied](err)
+	return len(failures) > 0 && !slices.ContainsFunc(failures, func(err error) bool {
+		failure, refused := errors.AsType[*wire.Failure](err)
+		return !errors.Is(err, errBadReply) && (!refused || failure.Code == wire.Waiting)
+	})
+}
+
+// noteRefused has the reports call an epoch a gap, though a damaged volume has it by name, until a sound one has all of it.
+func (f *filler) noteRefused(epoch uint64) {
+	f.refused.Store(new(withEpochs(*cmp.Or(f.refused.Load(), new(wire.EpochSet)), epoch, 1).Among(f.due())))
+}
+
+// refusedEpochs returns those that still hold. Any goroutine may call it.
+func (f *filler) refusedEpochs() wire.EpochSet {
+	return cmp.Or(f.refused.Load(), new(wire.EpochSet)).Without(f.library.Complete(isSound))
 }
 
 // isNowhere reports whether a shard has failed because no archive ever stored it at an epoch.

@@ -25,6 +25,8 @@ const (
 	untoldEpochs = lostEpochs + wire.ReportEpochs
 	// retryAfterTimes keeps a holder that offers a late shard, and does not give it, from taking much of the follower's time.
 	retryAfterTimes = 4
+	// restAfterWeighing keeps a budget that is too small from having the records read all the time.
+	restAfterWeighing = 20
 )
 
 type follower struct {
@@ -34,6 +36,8 @@ type follower struct {
 	// The successor copies an epoch of the present volume to the next, while the follower goes on.
 	successor     chan *puller
 	stopSuccessor context.CancelFunc
+	// weighAt is when the live records may next be weighed. It belongs to the successor, while there is one.
+	weighAt time.Time
 
 	arrears arrears
 	probing sync.WaitGroup
@@ -95,6 +99,11 @@ func (f *follower) step(ctx context.Context) (err error) {
 		f.resume()
 		f.reportSoon()
 		return volume.ErrDamaged
+	}
+	if p.writer != nil && f.library.Room() != nil && f.isSpent(p.writer.Volume) {
+		f.leave() // No successor can begin until it has been deleted.
+		f.reportSoon()
+		return volume.ErrFull
 	}
 	if p.writer != nil && p.last != nil {
 		f.catchUp(ctx)
@@ -213,6 +222,19 @@ func (a *Archive) outgrown(v *volume.Writer) bool {
 	return a.holdsPurged(v.Volume) && v.Next() > a.purgedBefore.Load() || v.Outgrown(leastBytes, max(minVolumeEpochs, uint64(r.For/a.cfg.Settings.EpochInterval/2)))
 }
 
+// mayHaveShrunk reports whether it is time to see if a volume that strains the disk budget has far fewer records than it began with.
+func (f *follower) mayHaveShrunk(v *volume.Volume) bool {
+	budget, has := f.directory.Load().Retention.DiskBytes, v.Epochs()
+	return budget > 0 && v.BudgetBytes() > budget/2 && has.End-has.First >= minVolumeEpochs && time.Now().After(f.weighAt)
+}
+
+func (f *follower) hasShrunk(ctx context.Context, v *volume.Volume, epoch uint64) bool {
+	began := time.Now()
+	shrunk, _ := v.HasShrunk(ctx, epoch) // The volume has noted any damage.
+	f.weighAt = time.Now().Add(max(restAfterWeighing*time.Since(began), minVolumeEpochs*f.cfg.Settings.EpochInterval))
+	return shrunk
+}
+
 // rollOver starts a successor when it is time, and goes on with one that has made its copy.
 // That then catches up from the old volume, which so ends with epochs that both have.
 func (f *follower) rollOver(ctx context.Context) {
@@ -232,14 +254,20 @@ func (f *follower) rollOver(ctx context.Context) {
 		return
 	default:
 	}
-	if f.successor != nil || f.puller.epoch < f.next.Load() || !f.outgrown(f.puller.writer) {
+	if f.successor != nil || f.puller.epoch < f.next.Load() {
+		return
+	}
+	v, outgrown := f.puller.writer.Volume, f.outgrown(f.puller.writer)
+	if !outgrown && !f.mayHaveShrunk(v) {
 		return
 	}
 	next, done := f.newPuller(f.puller.epoch-1), make(chan *puller, 1)
 	ctx, f.stopSuccessor = context.WithCancel(ctx)
 	f.successor = done
 	go func() {
-		if err := next.pull(ctx); err != nil {
+		if !outgrown && !f.hasShrunk(ctx, v, next.epoch) {
+			next = nil
+		} else if err := next.pull(ctx); err != nil {
 			next.close()
 			if next = nil; ctx.Err() == nil {
 				f.cfg.Log.Warn("cannot begin the next volume yet", "err", err)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
@@ -31,25 +32,28 @@ func (a *Archive) keepCharter(ctx context.Context) {
 				a.reportSoon() // An operator may be waiting.
 			}
 		}()
-		if time.Since(readAt) > scrubRest {
+		if now := time.Now(); a.isStale(readAt) {
 			stored = wire.Hash{}
 			if last, err := a.shelf.Charter(ctx, a.key.Load()); err == nil {
 				stored, storedEpoch = sha256.Sum256(last.Text), last.Epoch
-			} else if errors.Is(err, objects.ErrDamaged) {
+			} else if errors.Is(err, objects.ErrDamaged) || errors.Is(err, bucket.ErrUnreadable) {
 				a.lostObject(err)
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			readAt = time.Now()
+			readAt = now
 		}
 		have := stored
 		if a.directory.Load().Epoch > storedEpoch+objects.CharterEpochs {
 			have = wire.Hash{}
 		}
 		signed, err := a.askCharter(have)
-		if err != nil && stored != (wire.Hash{}) {
-			return nil // While most sealers are down, it cannot change either.
-		} else if err != nil || signed == nil {
+		switch {
+		case err != nil && stored == (wire.Hash{}):
+			return fmt.Errorf("%w: %w", errUnfinished, err)
+		case err != nil && a.directory.Load().Epoch <= storedEpoch+2*objects.CharterEpochs:
+			return nil // While most sealers are down, no epoch passes and it cannot change.
+		case err != nil || signed == nil:
 			return err
 		}
 		if err = a.shelf.PutCharter(ctx, signed); err == nil {
@@ -60,11 +64,29 @@ func (a *Archive) keepCharter(ctx context.Context) {
 }
 
 // askCharter returns the one that most sealers sign, or nil if that is the one with a hash.
+// If too few answer, those that do are asked to pass the request on, since epochs may be sealed all the same.
 func (a *Archive) askCharter(have wire.Hash) (*wire.SignedCharter, error) {
-	request, seats := &wire.CharterRequest{Epoch: wire.EpochsBack(a.directory.Load().Epoch, 1), Have: have}, a.cfg.Sealers()
-	byText, unchanged, failure := map[string]*wire.SignedCharter{}, 0, error(nil)
+	request, seats := wire.CharterRequest{Epoch: wire.EpochsBack(a.directory.Load().Epoch, 1), Have: have}, a.cfg.Sealers()
+	type question struct {
+		to      wire.Peer
+		request wire.Message
+	}
+	var questions []question
 	for _, seat := range seats {
-		reply, err := ask[*wire.SignedCharter](a, seat.ID, request)
+		questions = append(questions, question{seat.ID, &request})
+	}
+	var reached, unreached []wire.Peer
+	byText, unchanged, failure := map[string]*wire.SignedCharter{}, 0, errors.New("their charters differ")
+	for i := 0; i < len(questions); i++ {
+		reply, err := ask[*wire.SignedCharter](a, questions[i].to, questions[i].request)
+		if _, refused := errors.AsType[*wire.Failure](err); err == nil || refused {
+			reached = append(reached, questions[i].to)
+		} else {
+			unreached = append(unreached, questions[i].to)
+		}
+		for j := 0; i == len(seats)-1 && len(reached) > 0 && j < len(unreached); j++ {
+			questions = append(questions, question{reached[rand.N(len(reached))], &wire.CharterRelay{To: unreached[j], CharterRequest: request}})
+		}
 		if err != nil {
 			failure = err
 		} else if len(reply.Text) == 0 {
@@ -72,24 +94,24 @@ func (a *Archive) askCharter(have wire.Hash) (*wire.SignedCharter, error) {
 				return nil, nil
 			}
 		} else {
-			if same := byText[string(reply.Text)]; same != nil {
-				reply.Signatures = append(reply.Signatures, same.Signatures...)
-				reply.Appointment = append(reply.Appointment, same.Appointment...)
-			}
-			byText[string(reply.Text)], reply.Epoch = reply, request.Epoch
-			if _, failure = reply.Check(a.key.Load()); failure == nil {
-				return reply, nil
+			signed := cmp.Or(byText[string(reply.Text)], &wire.SignedCharter{Epoch: request.Epoch, Text: reply.Text})
+			if byText[string(reply.Text)], failure = signed, signed.Join(reply, a.key.Load()); failure == nil {
+				if _, failure = signed.Check(a.key.Load()); failure == nil {
+					return signed, nil
+				}
 			}
 		}
 	}
-	return nil, fmt.Errorf("%w: most sealers have not signed one charter: %w", errUnfinished, failure)
+	return nil, fmt.Errorf("most sealers have not signed one charter: %w", failure)
 }
 
 // keepKey stores the opening key, which is public. Its secrets are gone, so no part of it can be made again.
 func (a *Archive) keepKey(ctx context.Context) {
 	const name = "the opening key"
 	a.backups.troubles.Store(name, errUnfinished)
+	var listedAt time.Time
 	a.persist(ctx, name, func() error {
+		listedAt = time.Now()
 		entries, err := a.shelf.Home().List(ctx, objects.KeyPrefix(a.params.ID))
 		if err != nil {
 			return err
@@ -108,7 +130,11 @@ func (a *Archive) keepKey(ctx context.Context) {
 		}
 		damaged, failed := a.scrubFolder(ctx, objects.KeyPrefix(a.params.ID), entries)
 		return errors.Join(err, failed, a.storeKey(ctx, damaged))
-	}, func() { wait.For(ctx, scrubRest) })
+	}, func() {
+		for !a.isStale(listedAt) && wait.For(ctx, a.cfg.Settings.EpochInterval) {
+			continue
+		}
+	})
 }
 
 // scrubFolder returns the labels of the damaged files among a sample.
@@ -122,7 +148,7 @@ func (a *Archive) scrubFolder(ctx context.Context, folder string, entries []buck
 		if !sample.Has(e.Name) {
 			continue
 		}
-		if _, err := objects.Read(ctx, a.shelf.Home(), folder+"/"+e.Name); errors.Is(err, objects.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		if _, err := objects.Read(ctx, a.shelf.Home(), folder+"/"+e.Name); errors.Is(err, objects.ErrDamaged) || bucket.IsLost(err) {
 			a.lostObject(err)
 			damaged[objects.Label(e.Name)] = true
 		} else if err != nil {

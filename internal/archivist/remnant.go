@@ -132,7 +132,11 @@ func (s *salvage) table(epoch uint64) (root []byte, shards []wire.SealedShard, u
 		return nil, nil, nil
 	}
 	signed, err := s.Root(epoch)
-	if !s.ok(err) {
+	if err != nil {
+		// Only the word of every sealer shows that a root is gone.
+		if !noneHolds(askSealers(s.Archive, &wire.RootRequest{Epoch: epoch}, func(*wire.RootReply) error { return nil })) {
+			s.passing = err
+		}
 		return nil, nil, nil
 	}
 	var known *wire.SealedShard

@@ -11,7 +11,6 @@ import (
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file backs up the whole root log.
@@ -32,17 +31,24 @@ func (a *Archive) keepRoots(ctx context.Context) {
 	b := rootsBackup{Archive: a, folder: objects.RootsPrefix(a.params.ID)}
 	a.backups.troubles.Store(name, errUnfinished)
 	a.persist(ctx, name, func() error {
-		if time.Since(b.listedAt) > scrubRest {
+		if a.isStale(b.listedAt) {
 			if err := b.list(ctx); err != nil {
 				return err
 			}
 		}
 		return b.storeMissing(ctx)
-	}, func() { wait.For(ctx, rootsBeats*a.cfg.Settings.EpochInterval) })
+	}, func() {
+		select {
+		case <-ctx.Done():
+		case <-a.backups.roots:
+		case <-time.After(rootsBeats * a.cfg.Settings.EpochInterval):
+		}
+	})
 }
 
 // list leaves out the damaged blocks that it finds, so that they are stored again.
 func (b *rootsBackup) list(ctx context.Context) error {
+	began := time.Now()
 	entries, err := b.shelf.Home().List(ctx, b.folder)
 	if err != nil {
 		return err
@@ -53,7 +59,7 @@ func (b *rootsBackup) list(ctx context.Context) error {
 			return err
 		}
 	}
-	b.blocks, b.listedAt = map[string]wire.Epochs{}, time.Now()
+	b.blocks, b.listedAt = map[string]wire.Epochs{}, began
 	for _, e := range entries {
 		if epochs, ok := objects.BlockEpochsOf(e.Name); ok && !damaged[objects.Label(e.Name)] {
 			b.blocks[e.Name] = epochs

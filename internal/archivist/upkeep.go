@@ -2,6 +2,7 @@ package archivist
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -76,6 +77,9 @@ func (a *Archive) newUpkeep() *upkeep {
 	if !ok && last.OverBudget && a.end() > 0 {
 		u.cutForBytes = d.Retention.DiskBytes
 	}
+	if !ok && last.Expired == 0 && len(last.Kept) == 0 {
+		u.retention = d.Retention.For // A new archive has missed no change of it.
+	}
 	a.enforce(u.limits)
 	return u
 }
@@ -87,7 +91,8 @@ func (u *upkeep) run(ctx context.Context) {
 	fill := sync.OnceFunc(func() {
 		filling.Go(func() { u.filler.run(ctx) })
 		filling.Go(func() { u.tendVolumes(ctx) })
-		filling.Go(func() { u.keepSweeping(ctx) })
+		filling.Go(func() { u.newSweeper().run(ctx) })
+		filling.Go(func() { u.keepSurveying(ctx) })
 	})
 	settings := &u.cfg.Settings
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
@@ -109,18 +114,25 @@ func (u *upkeep) run(ctx context.Context) {
 		case <-u.urge:
 		case <-time.After(rest):
 		}
-		if ctx.Err() == nil {
+		if u.awaitSurvey(ctx); ctx.Err() == nil {
 			_ = u.askDirectory(&wire.ArchivesRequest{}) // It has the leases that came meanwhile. Silent sealers grant none.
 		}
 	}
 }
 
-// unopened returns the epochs that may be in a volume which cannot be opened for now. They are no gap.
+// unopened returns the epochs that may be in a volume which cannot be opened for now, or in objects that have yet to be listed. They are no gap.
 func (a *Archive) unopened() (epochs wire.EpochSet, why error) {
-	if d := a.directory.Load(); d != nil {
-		return a.library.Unopened(d.Find(a.cfg.Self).Kept)
+	d := a.directory.Load()
+	if d == nil {
+		return a.library.Unopened(wire.EpochSet{{End: wire.NoEpoch}})
 	}
-	return a.library.Unopened(wire.EpochSet{{End: wire.NoEpoch}})
+	reported, unswept := d.Find(a.cfg.Self).Kept, a.backups.unswept.Load()
+	if epochs, why = a.library.Unopened(reported); unswept != nil {
+		if unlisted := reported.Without(a.library.Epochs(isAny)); len(unlisted) > 0 {
+			return unlisted, errors.Join(why, wire.Failf(wire.Waiting, "%v", *unswept))
+		}
+	}
+	return epochs, why
 }
 
 func (u *upkeep) report() *wire.ArchiveReport {
@@ -137,24 +149,47 @@ func (u *upkeep) report() *wire.ArchiveReport {
 	unopened, _ := u.unopened()
 	r.Kept = wire.SetOf(slices.Concat(unopened, u.library.Epochs(isAny))...).Among(u.due())
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
-	r.Partial = r.Kept.Without(unopened).Without(u.library.Complete(isAny)).Joined(wire.MaxReportedParts)
+	r.Partial = r.Kept.Without(unopened).Without(u.library.Complete(isAny).Without(u.filler.refusedEpochs())).Joined(wire.MaxReportedParts)
 	for _, v := range u.library.All() {
 		if v.Damaged() || v.Unopened() != nil {
 			r.DamagedVolumes++
 		}
+	}
+	if len(unopened.Among(r.Kept)) > 0 { // It must not pass for a sound copy of those.
+		r.DamagedVolumes = max(r.DamagedVolumes, 1)
 	}
 	return r
 }
 
 // scrub reads every volume over and over, so that damage is found while another archive still has a copy.
 func (a *Archive) scrub(ctx context.Context) {
-	for rest := firstScrubAfter; wait.For(ctx, rest); rest = scrubRest {
+	const name = "the scrub"
+	for rest, warnings := firstScrubAfter, newWarnings(); wait.For(ctx, rest); {
 		// A process that is often restarted would otherwise never reach the last ones.
 		all := slices.Clone(a.library.All())
 		rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-		for _, v := range all {
-			_ = a.scrubObjects(ctx, v, false) // The volume's routine reports a store that fails.
+		var failed []*volume.Volume
+		scrubObjects := func(v *volume.Volume) bool {
+			err := a.scrubObjects(ctx, v, false)
+			if err != nil && ctx.Err() == nil {
+				a.backups.troubles.Store(name, err)
+				warnings.Do(func() { a.cfg.Log.Warn("cannot check the objects for now", "volume", v.Run().Name(), "err", err) })
+			}
+			return err == nil
+		}
+		for _, v := range slices.DeleteFunc(all, a.isBorrowed) {
+			if !scrubObjects(v) {
+				failed = append(failed, v)
+			}
 			a.scrubVolume(ctx, v)
+		}
+		// What could not be read has not been checked. It is tried again until the next round is due.
+		for began := time.Now(); len(failed) > 0 && time.Since(began) < scrubRest && wait.For(ctx, longestRest*a.cfg.Settings.EpochInterval); {
+			failed = slices.DeleteFunc(failed, func(v *volume.Volume) bool { return !slices.Contains(a.library.All(), v) || scrubObjects(v) })
+		}
+		if rest = 0; len(failed) == 0 {
+			a.untrouble(name)
+			rest = scrubRest
 		}
 	}
 }

@@ -71,6 +71,7 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 	go p.governMemory(ctx, withoutCaches(archivist.OutsideBytes(p.liveBytes())), nil)
 	go a.Run(ctx)
 	go p.watchStanding(ctx, a.InService)
+	go p.watchAddress(ctx, a.Recorded, archivist.ErrTwin)
 	site := api.NewArchive(api.Process{
 		Self: p.Self.ID, Epoch: func() uint64 { return a.Newest().Epoch }, Ready: a.Ready,
 		Metrics: func() []api.Metric { return slices.Concat(p.metrics(), p.hostMetrics(disk), archiveMetrics(a)) },

@@ -21,6 +21,7 @@ import (
 	storedisk "github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/admin"
+	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/planner"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
@@ -142,7 +143,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	go p.followMoves(ctx, desk)
 	go p.introduceSealers(ctx, s)
 	go p.watchSeat(ctx, s, signer)
-	go p.watchAddress(ctx)
+	go p.watchAddress(ctx, func() wire.PeerInfo { return p.gate.current().Self }, consensus.ErrTwin)
 	priority.NewPool(0).Go(func() { p.env.key.Keep(ctx) })
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {

@@ -16,7 +16,7 @@ import (
 
 // This file knows which objects a run has.
 
-// A Run is one volume's objects. It is safe for concurrent use, but Upload, Pack, Forget and Delete must not overlap.
+// A Run is one volume's objects. It is safe for concurrent use, but Upload, Pack and Forget must not overlap.
 type Run struct {
 	shelf *Shelf
 	name  string

@@ -15,7 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
-// This file moves, joins, checks and deletes a run's objects. But for Delete, it removes
+// This file moves, joins and checks a run's objects. It removes
 // a segment only once the home has another with all of its epochs, which has been read back.
 
 const (
@@ -297,34 +297,4 @@ func (r *Run) Scrub(ctx context.Context, sample func(homeBytes int64) Sample, re
 		}
 	}
 	return cmp.Or(failure, ctx.Err())
-}
-
-// Delete removes all of the run that it can.
-func (r *Run) Delete(ctx context.Context) error {
-	return errors.Join(r.deleteOn(ctx, local), r.deleteOn(ctx, remote))
-}
-
-// DeleteOutbox removes what has yet to go to the bucket.
-func (r *Run) DeleteOutbox(ctx context.Context) error { return r.deleteOn(ctx, local) }
-
-// deleteOn begins with the first epoch, so that what a crash leaves passes for no backup.
-func (r *Run) deleteOn(ctx context.Context, s side) error {
-	store := r.shelf.stores[s]
-	if store == nil {
-		return nil
-	}
-	var names []name
-	err := r.list(ctx, s, true)
-	for _, e := range r.entries(func(e entry) bool { return e.side == s }) {
-		names = append(names, e.name)
-	}
-	if err == nil {
-		err = inParallel(ctx, append(names, r.partsOn(s)...), func(ctx context.Context, n name) error { return store.Delete(ctx, r.path(n.String())) })
-	}
-	for _, folder := range []string{r.path(segmentsFolder), r.path(partsFolder), r.shelf.prefix + "/" + r.name} {
-		if err == nil {
-			err = store.Delete(ctx, folder)
-		}
-	}
-	return err
 }

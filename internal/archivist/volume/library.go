@@ -134,10 +134,11 @@ func (s *Library) load(name string) error {
 }
 
 // Adopt adds a volume for a run that has been listed, and has no index. It is damaged until its epochs have been copied.
-func (s *Library) Adopt(run *objects.Run) {
+// The lender is empty for this archive's own. Another's run may have the name of one of those.
+func (s *Library) Adopt(run *objects.Run, lender string) {
 	first, number, _ := objects.ParseRunName(run.Name())
 	v := s.newVolume(first, number)
-	v.run = run
+	v.run, v.dir = run, v.dir+lender
 	v.Reconcile()
 	s.add(v)
 }

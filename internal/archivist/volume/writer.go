@@ -3,6 +3,7 @@ package volume
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -122,6 +123,26 @@ func (w *Writer) LastList(shard uint32) *List { return w.lists[shard] }
 func (v *Volume) Outgrown(leastBytes int64, mostEpochs uint64) bool {
 	s := v.summary.Load()
 	return s.Bytes >= max(leastBytes, baseTimes*s.BaseBytes) || s.End-v.first >= min(mostEpochs, maxEpochs)
+}
+
+// HasShrunk reports whether v would be Outgrown if its first copy had been of the records that an epoch has.
+// It reads at most one part in baseTimes of v's values.
+func (v *Volume) HasShrunk(ctx context.Context, epoch uint64) (bool, error) {
+	const rowBytes = 16
+	left := v.summary.Load().Bytes / baseTimes
+	for rest := (wire.KeyRange{}); left >= 0 && ctx.Err() == nil; {
+		reply, err := v.Records(&wire.RecordsRequest{Pull: wire.Pull{Cut: wire.Mark{Epoch: epoch}}, Ranges: []wire.KeyRange{rest}})
+		if err != nil {
+			return false, err
+		}
+		for _, w := range reply.Written {
+			left -= int64(rowBytes + len(w.Key) + len(w.Value))
+		}
+		if rest.Lo = reply.Next; len(reply.Next) == 0 {
+			return left >= 0, nil
+		}
+	}
+	return false, ctx.Err()
 }
 
 // A rowBatch gathers rows of the next epoch.
