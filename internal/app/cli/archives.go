@@ -2,10 +2,7 @@ package cli
 
 import (
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"math"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +16,6 @@ import (
 
 func init() {
 	register(groupOperate, archivesCommand)
-	register(groupOperate, retainCommand)
 	register(groupOperate, func(a *app) *cobra.Command { return processCommand(a, pki.Archive) })
 }
 
@@ -49,6 +45,9 @@ func archivesCommand(a *app) *cobra.Command {
 			}
 			for _, r := range status.ThinRanges {
 				a.warn("%s: followed in %s, and two would survive the loss of one", a.describeKeys(r.LoHex, r.HiHex), count(r.Copies, "failure domain"))
+			}
+			if len(status.Archives) > 0 {
+				a.warnOfBareKeys(status.Archives)
 			}
 			return nil
 		},
@@ -133,103 +132,45 @@ func (a *app) archiveKeys(cmd *cobra.Command, start, end string) (keys wire.KeyR
 	return keys, err
 }
 
-const day = 24 * time.Hour
-
-// parseLongDuration reads what time.ParseDuration does, after any whole days, and nothing negative.
-func parseLongDuration(text string) (d time.Duration, err error) {
-	var days uint64
-	digits, rest, hasDays := strings.Cut(text, "d")
-	if !hasDays {
-		rest = text
-	} else if days, err = strconv.ParseUint(digits, 10, 16); err == nil && rest == "" {
-		return time.Duration(days) * day, nil
-	}
-	if err == nil {
-		d, err = time.ParseDuration(rest)
-	}
-	if total := d + time.Duration(days)*day; err == nil && d >= 0 && total >= 0 {
-		return total, nil
-	}
-	return 0, fmt.Errorf("%q is not a length of time such as 30d, 12h or 90m", text)
+// troubles says each of an archive's in words.
+var troubles = map[string]string{
+	"unfinished":     "the backup is not whole yet",
+	"no_room":        "NO ROOM TO BACK UP THE EARLIER EPOCHS",
+	"bucket_alters":  "THE BUCKET DOES NOT GIVE BACK WHAT IT IS GIVEN",
+	"bucket_refuses": "THE BUCKET REFUSES REQUESTS, AND THE ARCHIVE'S LOG SAYS WHY",
+	"bucket_silent":  "THE BUCKET DOES NOT ANSWER",
 }
 
-func showLongDuration(d time.Duration) string {
-	if d == wire.Forever {
-		return "forever"
-	} else if d >= day && d%day == 0 {
-		return fmt.Sprintf("%dd", d/day)
+func describeBackup(b client.Backup) string {
+	text, nothing := "backed up to a bucket", "nothing whole in its bucket yet"
+	if !b.InBucket {
+		text, nothing = "no bucket, so its backup is only on its own disk,", "no bucket, and nothing whole on its own disk yet"
 	}
-	return d.String()
+	if b.Epoch == nil {
+		text = nothing
+	} else {
+		text += fmt.Sprintf(" as far as epoch %d, %v behind", *b.Epoch, time.Duration(b.AgeSeconds*float64(time.Second)).Round(time.Second))
+	}
+	if said := troubles[b.Trouble]; said != "" {
+		return text + "; " + said
+	} else if b.Trouble != "" {
+		return text + "; THE BACKUP FAILS, AND THE ARCHIVE'S LOG SAYS WHY"
+	}
+	return text
 }
 
-func retainCommand(a *app) *cobra.Command {
-	cmd := withOperator(&cobra.Command{
-		Use:   "retain [TIME | forever]",
-		Short: "Set or show how long the archives keep each epoch provable",
-		Long: "Set how long the archives keep each epoch provable, with its values, deleted ones included. Once it\n" +
-			"has returned, no archive serves what has expired, and that is gone for good. It takes about 15 seconds if an\n" +
-			"archive is down. What is left out stays as it is.",
-		Example: "  shardroot retain 30d\n  shardroot retain forever --disk 4TB --hold 2h",
-		Args:    cobra.MaximumNArgs(1),
-	})
-	change := wire.Retention{For: -1, Hold: -1, DiskBytes: -1}
-	hold := cmd.Flags().String("hold", "", "lengthen the proof window by up to this `time` for an archive that is behind (at first 1h)")
-	disk := cmd.Flags().String("disk", "", "let the oldest epochs go early once an archive has this `size`, or none (at first none)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if len(args) == 1 {
-			if change.For, err = parseLongDuration(args[0]); args[0] == "forever" {
-				change.For, err = wire.Forever, nil
-			} else if err == nil && change.For == 0 {
-				err = errors.New("a retention is longer than zero; 'shardroot remove' retires an archive")
-			}
-		}
-		if *hold != "" && err == nil {
-			if change.Hold, err = parseLongDuration(*hold); err == nil && change.Hold > wire.MaxHold {
-				err = fmt.Errorf("--hold is at most %s", showLongDuration(wire.MaxHold))
-			}
-		}
-		if *disk != "" && err == nil {
-			change.DiskBytes, err = parseDiskBudget(*disk)
-		}
-		if err != nil {
-			return withCode(exitUsage, err)
-		}
-		if len(args) == 1 || *hold+*disk != "" {
-			if _, err := a.amend(cmd, wire.Amendment{Archive: &wire.ArchiveChange{Retain: &change}}); err != nil {
-				return err
-			}
-		}
-		return a.printRetention(cmd)
+// warnOfBareKeys names the keys for whose lack no recovery could succeed, whatever each archive has backed up.
+func (a *app) warnOfBareKeys(archives []client.Archive) {
+	var d wire.Archives
+	for _, archive := range archives {
+		var info wire.ArchiveInfo
+		info.Keys.Lo, _ = hex.DecodeString(archive.LoHex) // A status is only a node's word in any case.
+		info.Keys.Hi, _ = hex.DecodeString(archive.HiHex)
+		info.Backup.InBucket = archive.Backup.InBucket
+		d.All = append(d.All, info)
 	}
-	return cmd
-}
-
-// minDiskBudget refuses a size whose unit was left out, which would delete the history.
-const minDiskBudget = 1e6
-
-func parseDiskBudget(text string) (int64, error) {
-	if text == "none" {
-		return 0, nil
+	for _, keys := range d.NotBackedUp(func(*wire.ArchiveInfo) bool { return true }) {
+		a.warn("%s: NOT backed up with the others, so the backup is not whole, and the registry cannot be recovered from it",
+			a.describeKeys(hex.EncodeToString(keys.Lo), hex.EncodeToString(keys.Hi)))
 	}
-	bytes, err := humanize.ParseBytes(text)
-	if err != nil || bytes < minDiskBudget || bytes > math.MaxInt64 {
-		return 0, fmt.Errorf("--disk takes none, or a size from 1MB on, such as 4TB, and not %q", text)
-	}
-	return int64(bytes), nil
-}
-
-func (a *app) printRetention(cmd *cobra.Command) error {
-	roster, err := a.roster(cmd)
-	if err != nil {
-		return err
-	}
-	r, budget := roster.Archives.Retention, "none"
-	if r.DiskBytes > 0 {
-		budget = humanize.Bytes(uint64(r.DiskBytes))
-	}
-	if len(roster.Archives.All) == 0 {
-		a.warn("there is no archive, so only the proof window is kept; 'shardroot invite --archive' adds one")
-	}
-	object := map[string]any{"retain": showLongDuration(r.For), "hold": showLongDuration(r.Hold), "disk_bytes": r.DiskBytes}
-	return a.print(object, "retention %s, hold %s, disk budget %s", object["retain"], object["hold"], budget)
 }

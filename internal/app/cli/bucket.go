@@ -3,14 +3,11 @@ package cli
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/archivist/objects"
@@ -87,30 +84,4 @@ func bucketToJoinWith(ctx context.Context, invitation *operator.Invitation, dir 
 		return nil, nil
 	}
 	return tryBucket(ctx, invitation.Bucket)
-}
-
-// troubles says each of an archive's in words.
-var troubles = map[string]string{
-	"unfinished":     "the backup is not whole yet",
-	"no_room":        "NO ROOM TO BACK UP THE EARLIER EPOCHS",
-	"bucket_alters":  "THE BUCKET DOES NOT GIVE BACK WHAT IT IS GIVEN",
-	"bucket_refuses": "THE BUCKET REFUSES REQUESTS, AND THE ARCHIVE'S LOG SAYS WHY",
-	"bucket_silent":  "THE BUCKET DOES NOT ANSWER",
-}
-
-func describeBackup(b client.Backup) string {
-	where := "a folder"
-	if b.InBucket {
-		where = "a bucket"
-	}
-	text := "nothing backed up to " + where + " yet"
-	if b.Epoch != nil {
-		text = fmt.Sprintf("backed up to %s as far as epoch %d, %v behind", where, *b.Epoch, time.Duration(b.AgeSeconds*float64(time.Second)).Round(time.Second))
-	}
-	if said := troubles[b.Trouble]; said != "" {
-		return text + "; " + said
-	} else if b.Trouble != "" {
-		return text + "; THE BACKUP FAILS, AND THE ARCHIVE'S LOG SAYS WHY"
-	}
-	return text
 }

@@ -85,10 +85,15 @@ func (a *app) keepHistory(cmd *cobra.Command, prefixes kept.Prefixes) error {
 		err = a.print(map[string]any{"prefix": p.Prefix, "from_epoch": p.From, "era": p.Era, "configs": configs},
 			"every version under %s is kept since epoch %d", a.showKey([]byte(p.Prefix)), p.From)
 	}
-	if err != nil || a.json {
-		return err
+	if err == nil && !a.json {
+		err = a.print(nil, "Give readers a config that lists it, as these now do: %s", strings.Join(configs, ", "))
 	}
-	return a.print(nil, "Give readers a config that lists it, as these now do: %s", strings.Join(configs, ", "))
+	if err != nil {
+		return err
+	} else if err := a.awaitBackup(cmd, op); err != nil {
+		a.warn("%v", err)
+	}
+	return nil
 }
 
 func (a *app) proveEmpty(ctx context.Context, c *client.Client, prefixes kept.Prefixes, epoch uint64) error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,13 +61,7 @@ func (a *app) operatorWithin(ctx context.Context, cmd *cobra.Command) (*operator
 		return nil, err
 	}
 	a.lookOutForRoot(config)
-	op, err := operator.Open(ctx, config, credential)
-	if err == nil {
-		op.NotBackedUp = sync.OnceFunc(func() {
-			a.warn("the archives have not backed this change up, so a restore would lose it; 'shardroot recovery-key list' says when they have")
-		})
-	}
-	return op, err
+	return operator.Open(ctx, config, credential)
 }
 
 // amend commits one change, and returns the newest epoch at that moment.
@@ -78,7 +71,20 @@ func (a *app) amend(cmd *cobra.Command, change wire.Amendment) (uint64, error) {
 		return 0, err
 	}
 	epoch, err := op.Amend(cmd.Context(), change)
-	return epoch, operatorError(err)
+	if err != nil {
+		return epoch, operatorError(err)
+	}
+	return epoch, a.awaitBackup(cmd, op)
+}
+
+// awaitBackup fails if the registry has archives, and a recovery would lose the changes that op has made.
+func (a *app) awaitBackup(cmd *cobra.Command, op *operator.Operator) error {
+	if err := op.AwaitBackup(cmd.Context()); errors.Is(err, operator.ErrNoArchive) {
+		a.warn("%v", err)
+	} else if err != nil {
+		return fmt.Errorf("%w; 'shardroot archives' says why, and 'shardroot recovery-key list' when they have", err)
+	}
+	return nil
 }
 
 // operatorError gives a sealer's refusal its exit code.

@@ -30,7 +30,8 @@ func revokeCommand(a *app) *cobra.Command {
 		Long: "Revoke every credential with a name, future ones too, or with --file every one that has the key of\n" +
 			"any in a PEM file, which includes their renewals.\n" +
 			"Once this has returned, no node takes a write of it, also on connections that are open. An operator's\n" +
-			"unused invitations end too, and so does its leave for publishers to write unsigned.\n\n" +
+			"unused invitations end too, and so does its leave for publishers to write unsigned.\n" +
+			"If recovery keys are appointed, it fails unless the archives have backed the revocation up.\n\n" +
 			"To keep that leave, run 'credential allow-unsigned' yourself first. The machines that the\n" +
 			"operator added and the epochs that it pinned stay; 'members' and 'pin' list them.\n\n" +
 			"A name that 'issue' has not recorded beside the config is refused as mistyped; add --unlisted if\n" +
@@ -87,7 +88,7 @@ func (a *app) revoke(cmd *cobra.Command, what string, all []operator.Revocation)
 	if err != nil {
 		return err
 	}
-	return operatorError(op.Revoke(cmd.Context(), all, func(done []operator.Revocation, epoch uint64) (err error) {
+	err = op.Revoke(cmd.Context(), all, func(done []operator.Revocation, epoch uint64) (err error) {
 		for i := 0; i < len(done) && err == nil; i++ {
 			id := done[i].Holder
 			if id.Role == pki.Operator {
@@ -98,7 +99,11 @@ func (a *app) revoke(cmd *cobra.Command, what string, all []operator.Revocation)
 				"revoked %s of %s %s in epoch %d; the nodes now refuse it", what, id.Role, id.Name, epoch)
 		}
 		return err
-	}))
+	})
+	if err != nil {
+		return operatorError(err)
+	}
+	return a.awaitBackup(cmd, op)
 }
 
 // checkIssued refuses a name that may be mistyped, since revoking that would leave

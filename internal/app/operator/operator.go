@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
@@ -46,8 +47,8 @@ const (
 type Operator struct {
 	tls *tls.Config
 	key wire.Hash
-	// NotBackedUp, unless nil, is called for a change that a restore might lose.
-	NotBackedUp func()
+	// unbacked says that a recovery might have lost some change, when that was confirmed.
+	unbacked atomic.Bool
 
 	mu      sync.Mutex
 	sealers []wire.PeerInfo
@@ -146,13 +147,38 @@ func (o *Operator) Amend(ctx context.Context, a wire.Amendment) (epoch uint64, e
 	o.mu.Lock()
 	o.sealers = slices.Clone(done.Sealers)
 	o.mu.Unlock()
-	if done.NotBackedUp && o.NotBackedUp != nil {
-		o.NotBackedUp()
+	if done.NotBackedUp {
+		o.unbacked.Store(true)
 	}
 	if done.Wait > 0 && !wait.For(ctx, done.Wait) {
 		return 0, fmt.Errorf("the change is committed, but may not have taken effect everywhere: %w", ctx.Err())
 	}
 	return done.Epoch, nil
+}
+
+// These errors mean that a change is in force, and that a recovery would not keep it.
+var (
+	ErrNotBackedUp = errors.New("the change is in force, but the archives have NOT backed it up, so a recovery would lose it")
+	ErrNoArchive   = errors.New("there is no archive, so nothing is backed up for a recovery; 'shardroot invite --archive' adds one")
+)
+
+// AwaitBackup returns nil once a recovery would keep the changes so far, or if none of them matters to one.
+// It waits only while no archive names a fault, and for backupPatience at most.
+func (o *Operator) AwaitBackup(ctx context.Context) error {
+	const backupPatience, backupPoll = 45 * time.Second, time.Second
+	ctx, cancel := context.WithTimeout(ctx, backupPatience)
+	defer cancel()
+	for o.unbacked.Load() {
+		roster, err := ask[*wire.Roster](ctx, o, new(wire.RosterRequest))
+		if err == nil && roster.Chartered {
+			break
+		} else if err == nil && len(roster.Archives.All) == 0 {
+			return ErrNoArchive
+		} else if err != nil || !roster.Archives.AreBackingUp() || !wait.For(ctx, backupPoll) {
+			return ErrNotBackedUp
+		}
+	}
+	return nil
 }
 
 // AllowUnsigned lets publishers' certificates write unsigned. Many take several
@@ -183,12 +209,17 @@ func (o *Operator) Revoke(ctx context.Context, all []Revocation, report func(don
 	if i := slices.IndexFunc(all, func(r Revocation) bool { return r.Fingerprint == o.key }); i >= 0 {
 		all = slices.Concat(all[:i], all[i+1:], all[i:i+1])
 	}
+	// No change mixes the roles, since the sealers do more for one that is of operators.
+	var parts [][]Revocation
+	for _, operators := range []bool{false, true} {
+		some := slices.DeleteFunc(slices.Clone(all), func(r Revocation) bool { return (r.Holder.Role == pki.Operator) != operators })
+		parts = slices.AppendSeq(parts, slices.Chunk(some, maxFingerprints))
+	}
 	done := 0
-	for part := range slices.Chunk(all, maxFingerprints) {
-		change := wire.Amendment{OfOperators: true}
+	for _, part := range parts {
+		change := wire.Amendment{OfOperators: part[0].Holder.Role == pki.Operator}
 		for _, r := range part {
 			change.Revoke = append(change.Revoke, r.Fingerprint)
-			change.OfOperators = change.OfOperators && r.Holder.Role == pki.Operator
 		}
 		epoch, err := o.Amend(ctx, change)
 		if err == nil {

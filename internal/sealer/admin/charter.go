@@ -26,17 +26,9 @@ func (d *Desk) awaitAppointment(ctx context.Context, state *ledger.State, a *wir
 	return state, nil
 }
 
-// isChartered reports whether every archive that is up has stored the charter of a state, and some archive is up.
-func (d *Desk) isChartered(state *ledger.State) (stored bool) {
-	hash, all := state.Charter(&d.Welcome.Settings, wire.Hash(d.Welcome.ManifestHash)).Hash(), state.Directory()
-	for i := range all.All {
-		if a := &all.All[i]; all.Up(a) {
-			if stored = a.Backup.Charter == hash; !stored {
-				break
-			}
-		}
-	}
-	return stored
+// isChartered reports whether a recovery would succeed, and keep the charter of a state.
+func (d *Desk) isChartered(state *ledger.State) bool {
+	return state.Directory().HaveBackedUp(state.Charter(&d.Welcome.Settings, wire.Hash(d.Welcome.ManifestHash)).Hash())
 }
 
 // awaitCharter reports whether a restore by the recovery keys would keep a change, or there can be no such restore.

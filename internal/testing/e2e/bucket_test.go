@@ -157,7 +157,7 @@ func TestAnArchiveMovesItsBackupFromItsFolderToABucket(t *testing.T) {
 	seal(t, c.Client, 0, 100)
 	first := sealOne(t, c, client.Write{Key: []byte("first"), Value: []byte("v")})
 	awaitBackedUp(t, c, first)
-	c.Run(t, "", "archives").want(t, 0, "backed up to a folder")
+	c.Run(t, "", "archives").want(t, 0, "only on its own disk")
 	if got, _ := runBackup(t, c, 0, "verify-export", filepath.Join(archive.DataDir, "objects")); got.Records != 101 {
 		t.Errorf("got %+v in the folder, want 101 records", got)
 	}
