@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -115,6 +116,29 @@ func TestAListingRepeatsAPageThatIsNone(t *testing.T) {
 	server.Inject(buckettest.First(2, buckettest.Empty))
 	if entries, err := patient(t, server).List(t.Context(), "a"); err != nil || len(entries) != 2 {
 		t.Errorf("got %v and %v", entries, err)
+	}
+}
+
+func TestAListingBeginsAgainIfItsTokenIsDead(t *testing.T) {
+	t.Parallel()
+	const count = 50
+	server := buckettest.InMemory(t)
+	for i := range count {
+		must(t, server.Store(t, "p").Put(t.Context(), fmt.Sprint(i), strings.NewReader("x")))
+	}
+	var begun atomic.Int32
+	server.Inject(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if !r.URL.Query().Has("continuation-token") {
+			begun.Add(1)
+		} else if begun.Load() == 1 {
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+	s := server.Client(t, "p")
+	s.Silence = 2 * time.Second
+	if entries, err := s.List(t.Context(), ""); err != nil || len(entries) != count {
+		t.Errorf("got %d entries and %v, want %d", len(entries), err, count)
 	}
 }
 

@@ -92,7 +92,7 @@ func (r *reader) Read(p []byte) (n int, _ error) {
 		n, err = r.body.Read(p)
 		switch r.offset += int64(n); {
 		case err == nil:
-		case r.size == nil && err == io.EOF, r.size != nil && r.offset == *r.size: //nolint:errorlint // Only the body's own end counts.
+		case r.size == nil && err == io.EOF, r.size != nil && r.offset == *r.size:
 			r.err = io.EOF
 			r.from.noteRead(r.key, r.offset)
 		default:

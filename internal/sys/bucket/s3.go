@@ -181,19 +181,27 @@ func (s *S3) listAfter(ctx context.Context, folder, after string) ([]Entry, erro
 	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Name == "" && !e.IsFolder }), err
 }
 
-// list returns names without the prefix. A page may have fewer keys than were asked for, or none, and still not be the last.
+// list returns names without the prefix. It begins again if a later page keeps failing, since the token may be at fault.
 func (s *S3) list(ctx context.Context, prefix, after string) (entries []Entry, _ error) {
+	err := s.persist(ctx, "a listing", func() (err error) {
+		entries, err = s.pages(ctx, prefix, after)
+		return err
+	})
+	return entries, s.failed("a listing", err)
+}
+
+// pages makes one try of a listing. A page may have fewer keys than were asked for, or none, and still not be the last.
+func (s *S3) pages(ctx context.Context, prefix, after string) (entries []Entry, _ error) {
 	request := &s3.ListObjectsV2Input{Bucket: &s.name, Prefix: &prefix, Delimiter: new("/")}
 	if after != "" {
 		request.StartAfter = new(prefix + after)
 	}
 	for {
-		var page *s3.ListObjectsV2Output
-		if err := s.persist(ctx, "a listing", func() (err error) {
-			page, err = s.page(ctx, request)
-			return err
-		}); err != nil {
-			return nil, s.failed("a listing", err)
+		page, err := s.page(ctx, request)
+		for t := new(tries); err != nil; page, err = s.page(ctx, request) {
+			if t.fail(); request.ContinuationToken == nil || t.failures == usualTries || !s.again(ctx, t, "a listing", err) {
+				return nil, err
+			}
 		}
 		for _, o := range page.Contents {
 			entries = append(entries, Entry{Name: strings.TrimPrefix(aws.ToString(o.Key), prefix), Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)})
