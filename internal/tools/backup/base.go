@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sort"
 
@@ -78,10 +79,22 @@ func (r *replayed) writeBase(path string, shard verify.Shard) (err error) {
 type baseReader struct {
 	file *os.File
 	baseIndex
+	// cells are those of the page that was last read, whose index is at.
+	at    int
+	cells []baseCell
 }
 
+// A baseCell is a record, and where its value lies in the file. A page's values may be larger than a node's memory.
+type baseCell struct {
+	key      []byte
+	from, to uint64
+}
+
+// baseReplyBytes is the size at which a reply takes no more values.
+const baseReplyBytes = 1 << 20
+
 func openBase(file *os.File) (*baseReader, error) {
-	b := &baseReader{file: file}
+	b := &baseReader{file: file, at: -1}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -111,23 +124,68 @@ func (b *baseReader) read(from, to, limit uint64) ([]byte, error) {
 	return data, err
 }
 
-func (b *baseReader) page(i int) (records []baseRecord, _ error) {
-	var from uint64
+// page returns the cells of one. value, unless nil, is given each one's value to read.
+func (b *baseReader) page(i int, value func(key []byte, from io.Reader) error) (cells []baseCell, _ error) {
+	var at uint64
 	if i < 0 || i >= len(b.ends) {
 		return nil, damaged(errors.New("the file lacks a page"))
 	} else if i > 0 {
-		from = b.ends[i-1]
+		at = b.ends[i-1]
 	}
-	data, err := b.read(from, b.ends[i], b.ends[len(b.ends)-1])
-	if err != nil {
-		return nil, err
+	end := b.ends[i]
+	if at > end || end > b.ends[len(b.ends)-1] {
+		return nil, damaged(errors.New("an offset is out of range"))
 	}
-	return records, damaged(codec.Decode(data, codec.Func(func(c *codec.C) {
-		for c.Left() > 0 {
-			records = append(records, baseRecord{})
-			records[len(records)-1].Walk(c)
+	from := func(at uint64) io.Reader { return io.NewSectionReader(b.file, int64(at), int64(end-at)) }
+	in := bufio.NewReader(from(at))
+	// length reads that of the next field, and moves at past the field.
+	length := func(most uint64) (uint64, error) {
+		head, err := in.Peek(int(min(binary.MaxVarintLen64, end-at)))
+		n, size := binary.Uvarint(head)
+		if err == nil && (size <= 0 || n > min(most, end-at-uint64(size))) {
+			err = damaged(errors.New("a record does not fit its page"))
+		} else if err == nil {
+			at += uint64(size) + n
+			_, err = in.Discard(size)
 		}
-	})))
+		return n, err
+	}
+	for at < end {
+		keyBytes, err := length(wire.MaxKeyBytes)
+		if err != nil {
+			return nil, err
+		}
+		key := make([]byte, keyBytes)
+		if _, err := io.ReadFull(in, key); err != nil {
+			return nil, err
+		}
+		valueBytes, err := length(wire.MaxValueBytes)
+		switch {
+		case err != nil:
+		case value != nil:
+			err = value(key, io.LimitReader(in, int64(valueBytes)))
+		case valueBytes > uint64(in.Buffered()):
+			in.Reset(from(at))
+		default:
+			_, err = in.Discard(int(valueBytes))
+		}
+		if cells = append(cells, baseCell{key, at - valueBytes, at}); err != nil {
+			return nil, err
+		}
+	}
+	return cells, nil
+}
+
+func (b *baseReader) records(i int) (wire.Message, error) {
+	var hashed []page.Record
+	hash, buffer := sha256.New(), make([]byte, 4<<10)
+	_, err := b.page(i, func(key []byte, value io.Reader) error {
+		hash.Reset()
+		_, err := io.CopyBuffer(hash, value, buffer)
+		hashed = append(hashed, page.Record{Key: key, ValueHash: [sha256.Size]byte(hash.Sum(buffer[:0]))})
+		return err
+	})
+	return &wire.RepairRecords{Pages: [][]page.Record{hashed}}, err
 }
 
 // answer is a repair.Call. It gives one page at a time.
@@ -136,12 +194,7 @@ func (b *baseReader) answer(m wire.Message) (wire.Message, error) {
 	case wire.PagesPart:
 		return &wire.RepairPages{Pages: b.pages}, nil
 	case wire.RecordsPart:
-		records, err := b.page(int(request.Pages[0]))
-		hashed := make([]page.Record, len(records))
-		for i, r := range records {
-			hashed[i] = page.Record{Key: bytes.Clone(r.key), ValueHash: sha256.Sum256(r.value)}
-		}
-		return &wire.RepairRecords{Pages: [][]page.Record{hashed}}, err
+		return b.records(int(request.Pages[0]))
 	case wire.ChangesPart:
 		return repair.NoChanges(), nil
 	default:
@@ -149,13 +202,30 @@ func (b *baseReader) answer(m wire.Message) (wire.Message, error) {
 	}
 }
 
-func (b *baseReader) values(wanted []page.Record) (wire.Message, error) {
-	reply := new(wire.RepairValues)
-	records, err := b.page(sort.Search(len(b.pages), func(i int) bool { return bytes.Compare(b.pages[i].Lo, wanted[0].Key) > 0 }) - 1)
-	for _, r := range records {
-		if n := len(reply.Values); n < len(wanted) && bytes.Equal(r.key, wanted[n].Key) {
-			reply.Values = append(reply.Values, r.value)
+// values gives those of the first few records. They lie in one page, and are read at once.
+func (b *baseReader) values(wanted []page.Record) (_ wire.Message, err error) {
+	if i := sort.Search(len(b.pages), func(i int) bool { return bytes.Compare(b.pages[i].Lo, wanted[0].Key) > 0 }) - 1; i != b.at {
+		if b.cells, err = b.page(i, nil); err != nil {
+			b.at = -1
+			return nil, err
 		}
+		b.at = i
+	}
+	var taken []baseCell
+	for _, c := range b.cells {
+		if n := len(taken); n == len(wanted) || n > 0 && c.to-taken[0].from > baseReplyBytes {
+			break
+		} else if bytes.Equal(c.key, wanted[n].Key) {
+			taken = append(taken, c)
+		}
+	}
+	if len(taken) == 0 {
+		return nil, damaged(errors.New("the file lacks a record"))
+	}
+	first, reply := taken[0].from, new(wire.RepairValues)
+	data, err := b.read(first, taken[len(taken)-1].to, b.ends[b.at])
+	for i := 0; i < len(taken) && err == nil; i++ {
+		reply.Values = append(reply.Values, data[taken[i].from-first:taken[i].to-first:taken[i].to-first])
 	}
 	return reply, err
 }
