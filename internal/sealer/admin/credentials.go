@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file holds what goes with a change to publishers' credentials.
@@ -42,6 +43,17 @@ func (d *Desk) checkUnsigned(state *ledger.State, certificates [][]byte) (lapsed
 		}
 	}
 	return lapsed, nil
+}
+
+// ownerless returns the permissions to write unsigned that a recovery has brought back. A charter
+// does not say who gave them, so they end with any operator, and one who stays must give them again.
+func ownerless(state *ledger.State) (all []wire.Hash) {
+	for _, u := range state.Unsigned {
+		if verify.LogOf(state.Epoch) > 0 && u.InForce() && u.By == (wire.Grantor{}) {
+			all = append(all, u.Hash)
+		}
+	}
+	return all
 }
 
 // awaitNodes returns nil once the credentials of state hold. Changes to them go out with

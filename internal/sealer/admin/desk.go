@@ -219,6 +219,8 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	}
 	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
 		return nil, err
+	} else if len(a.Revoke) > 0 && a.OfOperators {
+		a.Lapsed = append(a.Lapsed, ownerless(state)...)
 	}
 	deadline := time.Now().Add(d.patience())
 	if err := d.awaitCopies(ctx, state, a.Pin, deadline, checkCopied); err != nil {
