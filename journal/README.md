@@ -24,15 +24,24 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A keeper that has never had a mark can make the sealers wait for the operator](bugs/unmarked-keeper-needs-the-operator.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: limit (7)
+## Bugs: limit (11)
+
+### Lost data
+
+- [An old cluster that nothing tells of a recovery acknowledges writes that are lost](bugs/untold-old-cluster-acknowledges.md)
 
 ### Wrong answer
 
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [`--at` gives a misdated root if the log in reach shows no step that set the clocks right](bugs/cut-off-node-hides-a-step-back.md)
 - [A table file that is cut within its last value seals the fragment](bugs/cut-value-replaces-the-whole.md)
+- [Two recoveries or first starts that share no backup can give an epoch two roots](bugs/recoveries-that-share-nothing.md)
 - [Restored copies of all the disks that had the last epochs, or a false `--lost`, can give an epoch two roots](bugs/restored-copies-sign-again.md)
 - [A sealer that was put back with its memory can give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
+
+### Security
+
+- [A restored archive can serve purged values beside keepers that were removed while cut off](bugs/removed-keepers-give-a-lease.md)
 
 ### Hang
 
@@ -41,6 +50,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Broken promise
 
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
+- [Clients of 3a833e14, and those that saw a succession which the bucket missed, refuse a recovered registry](bugs/some-clients-refuse-a-recovery.md)
 
 ## Bugs: not reproduced (9)
 
@@ -56,7 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (706)
+## Bugs: fixed (722)
 
 ### Lost data
 
@@ -70,16 +80,20 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One wrong byte on each member, in different records of one batch, lost the whole shard](bugs/bad-byte-drops-a-batch.md)
 - [One flipped bit in a manifest cost an only archive the whole volume](bugs/bit-in-a-manifest-loses-a-volume.md)
 - [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
+- [A recovery shows its base only after the step that cannot be undone](bugs/checked-time-comes-too-late.md)
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
 - [A copy could go on past changes that a remote import had lost](bugs/copy-goes-on-past-a-gap.md)
 - [`watch --into` the watched registry wrote old values over new ones](bugs/copy-into-itself-undoes-writes.md)
+- [One broken reply lets a recovery declare a live registry lost](bugs/cut-charter-hides-a-live-cluster.md)
 - [A table whose index was damaged was deleted, even if it had the last copies](bugs/damaged-index-deletes-a-table.md)
 - [Archives that were all damaged in one shard's page list did not mend those epochs](bugs/damaged-page-lists-never-mend.md)
 - [A damaged volume was deleted for the disk budget, or for a copy that lacked more](bugs/damaged-volume-deleted-too-soon.md)
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
+- [The drill, on the same machines, starts the old cluster again](bugs/drill-restarts-the-old-cluster.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
+- [One empty page of a listing makes a recovery declare backed-up writes lost](bugs/empty-page-shortens-a-recovery.md)
 - [The manual's compare-and-set with curl wrote without a condition if the read gave no ETag](bugs/etag-recipe-drops-its-condition.md)
 - [An export to a URL reported success, and stayed on the local disk](bugs/export-to-a-url.md)
 - [A feed's import applied a line twice, and undid a later write](bugs/feed-applies-a-line-twice.md)
@@ -113,12 +127,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pinned shard that had left a short node ended the hold, and freed nothing](bugs/moved-pinned-shard-ends-the-hold.md)
 - [A sound table is deleted in place of a damaged one](bugs/new-table-is-deleted-with-a-wreck.md)
 - [With offbeats, a small hold could end though another file was what filled the disk](bugs/offbeats-end-a-hold-for-another-file.md)
+- [The old sealers never stop if the bucket missed their last succession](bugs/old-cluster-outlives-a-missed-succession.md)
 - [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
 - [`ready` let an archive go while another was still copying from it](bugs/one-budget-hides-anothers-copy.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
 - [One node that was short of room for another reason ended the hold](bugs/one-node-ends-the-hold.md)
 - [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
+- [With archives for ranges, a lost object silently takes a recovery back](bugs/other-range-hides-a-lost-object.md)
 - [A node whose shards had outgrown its memory copied no pins](bugs/outgrown-node-copies-no-pins.md)
 - [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
 - [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
@@ -148,6 +164,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`ready` passes on a former holder whose new disk leaves one copy of the proof window](bugs/ready-passes-on-a-former-holder.md)
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
 - [After a refused transaction, an export could not bring back a shard that nobody had written](bugs/refused-transaction-spoils-export.md)
+- [A rehearsal passes a backup that has lost its root log](bugs/rehearsal-passes-without-the-root-log.md)
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
 - [`remove` takes the last copy of the past, trusting an archive that has just died](bugs/remove-trusts-a-dead-archive.md)
@@ -182,6 +199,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [TypeScript's `deleteRange` deleted another range if its caller reused a bound's buffer](bugs/ts-delete-range-keeps-callers-buffer.md)
 - [An epoch that is damaged in an archive's index and in its object costs records that are sound](bugs/twice-damaged-epoch-costs-sound-records.md)
 - [Two archives on one machine counted as two copies](bugs/two-archives-on-one-machine.md)
+- [Two exports to one prefix both say ok, and leave a mix of two epochs](bugs/two-exports-mix-in-a-bucket.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
 - [A volume that could not be read at an archive's start counted as gone](bugs/unopened-volume-counts-as-gone.md)
@@ -231,6 +249,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node with an older copy of a lost shard refused the right part, and logged that it was not the sealed shard](bugs/good-part-called-stale.md)
 - [The guide's registry left `latest` at an old version](bugs/guide-yank-misses-a-publish.md)
 - [Under a given root, a receipt could leave out records](bugs/held-root-accepts-hidden-records.md)
+- [Two recoveries both succeed on a server that passes over If-None-Match](bugs/ignored-condition-forks-a-recovery.md)
 - [import --hex wrote what range --json had printed under other keys, and exited with 0](bugs/import-hex-misreads-range-output.md)
 - [`import` stored UTF-16 that was joined to a table as keys with NULs, and cut a value at a comma under a padded header](bugs/import-misreads-nul-and-unnamed-columns.md)
 - [After a read error in the middle of a TSV line, `import` wrote the fragment as the value](bugs/import-seals-half-a-line.md)
@@ -250,6 +269,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A maintenance page counted as a forged proof, and ended a watch](bugs/proxy-replies-pass-for-a-nodes.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
 - [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
+- [Two copies of a recovery's folders both start, and give an epoch two roots](bugs/recovered-folders-start-twice.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
 - [A restarted `watch --into` did not outwait the killed run's writes](bugs/restarted-copy-waits-too-little.md)
 - [After a restore, clients reported bad signatures](bugs/restore-looks-like-a-forgery.md)
@@ -304,6 +324,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary can drop writes for as long as it leads](bugs/primary-censors-for-ever.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [A purged value stayed in a front's cache for a year](bugs/purge-misses-a-front.md)
+- [After a recovery, revoking an operator no longer ends the unsigned writes that it allowed](bugs/recovery-forgets-who-allowed-unsigned.md)
+- [A recovery from a bucket that lacks its newest charter silently revives revoked publishers](bugs/recovery-revives-revoked-publishers.md)
 - [A node could send clients to private addresses](bugs/referrals-lead-anywhere.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
@@ -571,6 +593,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Large transactions that wait for a dead shard hold up their client's other transactions](bugs/large-parts-hold-up-other-transactions.md)
 - [Large transactions wait behind their client's large ones for a dead shard](bugs/large-parts-wait-behind-large-ones.md)
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
+- [A recovered node with large values goes far past its memory budget](bugs/large-values-pass-memory-in-a-recovery.md)
 - [A last copy on a full disk was not copied](bugs/last-copy-on-a-full-disk-waits.md)
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
 - [A node that had been paused refused valid writes as `bad_input`](bugs/late-node-calls-an-id-bad-input.md)
@@ -595,6 +618,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A new machine at a readdressed machine's old address silently takes its domain and site](bugs/new-machine-inherits-a-moved-domain.md)
 - [nginx rejects the shipped front's file once the first or second node is taken out](bugs/nginx-rejects-a-list-without-its-first-node.md)
 - [No alert reported a sealer that was behind or had lost data, or a pin without a copy](bugs/no-alert-for-sealers-or-pins.md)
+- [A server without conditional puts passes every check, and fails the recovery](bugs/no-conditional-put-blocks-recovery.md)
 - [With the sealers down, nothing could be read if no node happened to have cached the shard map](bugs/no-reads-without-a-cached-map.md)
 - [With every sealer down, a node that had restarted could not prove epochs from before its restart](bugs/no-reads-without-the-map.md)
 - [Close to --max-shards, a shard at three times --split-writes did not split, though a number was spare](bugs/no-split-near-max-shards.md)
@@ -766,6 +790,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After splits the upgrade needed far more room than a fifth of the store and 1 GiB](bugs/upgrade-needs-more-room.md)
 - [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
 - [A value stayed for good on a sector that read only now and then](bugs/value-stays-on-a-marginal-sector.md)
+- [After a recovery, a volunteer who joins again gets two nodes on the same ports](bugs/volunteer-rejoins-beside-its-old-node.md)
 - [Damage that a start finds in the WAL raises no alert](bugs/wal-damage-is-not-counted.md)
 - [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 - [`watch` exited with 1 if the nodes were away when it started without a saved state](bugs/watch-exits-at-start.md)
@@ -775,6 +800,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After `kill -9` and a long absence, a resumed watch never reported the delete of a key that it had printed](bugs/watch-resume-keeps-deleted-key.md)
 - [Five minutes after the last root, a watch that names both of its epochs does not move](bugs/watch-stops-at-a-stale-root.md)
 - [On a slow link the write window grew until writes were late, and then collapsed](bugs/window-overshoots-a-slow-link.md)
+- [With witnesses in the config, a sound bucket is called a bad proof](bugs/witnessed-config-refuses-the-bucket.md)
 - [A client that required witnesses could read nothing from an archive that was cut off from the sealers](bugs/witnessed-reads-fail-at-a-lagging-archive.md)
 - [A node's window of writes grows while nothing is sealed](bugs/write-window-grows-without-seals.md)
 - [After a power cut, a Go client of a large registry reported writes minutes late, or never caught up](bugs/writes-hang-after-a-power-cut.md)
@@ -831,6 +857,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Dividing the node into parts](dividing-the-node.md)
 - [Dividing the sealer into parts](dividing-the-sealer.md)
 - [Dividing the store, and using the field's words](dividing-the-store.md)
+- [Leaving one cluster after a recovery](ending-the-old-cluster.md)
 - [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)
@@ -916,6 +943,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Moving replicas](rebalancing.md)
 - [Whether service comes back while the load lasts](recovery-benchmark.md)
 - [A replica's recovery as a package](recovery-package.md)
+- [What a recovery does before it signs](recovery-plan.md)
 - [Coming back under load](recovery-under-load.md)
 - [Repair](repair.md)
 - [Replication without shard elections](replication.md)

@@ -54,7 +54,7 @@ for ((turn = 1; turn <= TURNS; turn++)); do
 
 	began=$(now)
 	${INIT_CORES:+taskset -c "$INIT_CORES"} "$program" --config "$work/reader.json" init --dir "$work/$turn" --machines "$work/machines.csv" \
-		--from "${bucket:-$work/objects}" --recovery-key "$work/key" --json >"$work/restored"
+		--from "${bucket:-$work/objects}" --recovery-key "$work/key" --json </dev/null >"$work/restored"
 	written=$(now)
 	start "$work/$turn"
 	"$program" put restored "$turn" >/dev/null

@@ -125,7 +125,9 @@ func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, a
 	case at == nil && share.Count > 1:
 		return nil, false, usageErrorf("--share needs --epoch, so that every machine exports the same one")
 	}
-	e, err = backup.Begin(when.cmd.Context(), c, config, dir, at...)
+	if e, err = backup.Begin(when.cmd.Context(), c, config, dir, at...); errors.Is(err, backup.ErrBegun) {
+		return a.openOrBeginExport(c, dir, when, at, share)
+	}
 	return e, false, err
 }
 
@@ -187,7 +189,9 @@ func verifyExportCommand(a *app) *cobra.Command {
 			return clientError(err)
 		}
 		defer e.Close()
-		if err := expect(e.Signed); err != nil {
+		if witnesses, err = a.witnessesOf(e, witnesses); err != nil {
+			return err
+		} else if err := expect(e.Signed); err != nil {
 			return err
 		}
 		progress := a.progress("Parts checked")
@@ -197,11 +201,7 @@ func verifyExportCommand(a *app) *cobra.Command {
 			return err
 		}
 		if e.IsArchived() {
-			if err := e.CheckRecovery(cmd.Context(), v.Key(), how.Epoch); errors.Is(err, backup.ErrNoRecoveryKeys) || errors.Is(err, backup.ErrDeclaredLost) {
-				a.warn("'init --from' would refuse this: %v", err)
-			} else if err != nil {
-				faults = append(faults, fmt.Errorf("'init --from' would refuse this: %w", err))
-			}
+			faults = append(faults, a.rehearse(cmd.Context(), e, how.Epoch != nil)...)
 			return a.showArchived(cmd.Context(), e, report, faults)
 		}
 		return a.showExport(e, *share, report)
@@ -226,6 +226,40 @@ func (a *app) openBackup(ctx context.Context, v *verify.Verifier, place string, 
 	defer progress.clear()
 	how.Replayed = progress.set
 	return backup.OpenAny(ctx, v, place, how)
+}
+
+// witnessesOf returns those that a backup's root must have. Archives store each root as it is sealed, before any witness has seen it.
+func (a *app) witnessesOf(e *backup.Export, required client.Witnesses) (client.Witnesses, error) {
+	if !e.IsArchived() || len(required.Keys) == 0 {
+		return required, nil
+	} else if a.witnesses.Keys != nil {
+		return required, usageErrorf("the archives' backup has no cosignatures, so leave out --%s; 'verify-export --root' compares it with a root that had them", witnessFlag)
+	}
+	a.warn("the root of the archives' backup has the sealers' signatures, and no witness's; 'verify-export --root' compares it with one that had them")
+	return client.Witnesses{}, nil
+}
+
+// rehearse returns what init --from would hold against a backup. It only warns of what a sound one may show, and of what a named epoch accepts.
+func (a *app) rehearse(ctx context.Context, e *backup.Export, named bool) (faults []error) {
+	progress := a.progress("Blocks of the root log read")
+	plan, err := e.Rehearse(ctx, progress.set)
+	if progress.clear(); errors.Is(err, backup.ErrNoRecoveryKeys) || errors.Is(err, backup.ErrDeclaredLost) {
+		a.warn("'init --from' would refuse this: %v", err)
+		return nil
+	} else if err != nil {
+		return []error{fmt.Errorf("'init --from' would refuse this: %w", err)}
+	}
+	for _, lack := range plan.Lacks {
+		if named {
+			a.warn("%v", lack)
+		} else {
+			faults = append(faults, fmt.Errorf("%w; 'init --from' would need --epoch %d", lack, plan.Base))
+		}
+	}
+	for i := 0; i < len(plan.Doubts) && !named; i++ {
+		a.warn("%v; 'init --from' would need --epoch %d", plan.Doubts[i], plan.Base)
+	}
+	return faults
 }
 
 // showArchived ends a drill. That fails for any fault, even one that other objects have made up for.

@@ -42,6 +42,9 @@ func firstStartCommand(a *app) *cobra.Command {
 				} else if err != nil {
 					return err
 				}
+				if p.MustClaim() {
+					a.warn("%v must still claim the first start in the backup that %s names", p.Self.ID, p.Path(registry.ClaimFile))
+				}
 				if err := a.print(map[string]any{"name": p.Self.ID.String(), "first_start": true}, "%v may start the registry", p.Self.ID); err != nil {
 					return err
 				}

@@ -46,8 +46,9 @@ func initCommand(a *app) *cobra.Command {
 			"site is that of the domain's other lines, or else the only site. With several sites, each domain\n" +
 			"must name its own.\n\n" +
 			"With --from, it restores the registry that --config names, under the same key, after the loss of its cluster.\n" +
-			"That declares every epoch after the backup's last one lost. It needs room for twice the records in FOLDER, and\n" +
-			"can be run again if it is interrupted. " + bucketHelp,
+			"That declares every epoch after the backup's last one lost, so it first shows its plan, and at a terminal asks.\n" +
+			"A script goes on only if the plan has no warning, or with --epoch. It needs room for twice the records in FOLDER,\n" +
+			"and goes on from there if it is run again. " + bucketHelp,
 		Example: "  shardroot init --dir reg 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5\n" +
 			"  shardroot --config old/reader.json init --dir new --from s3://backups/registry --recovery-key k1 a.example b.example c.example",
 		RunE: func(cmd *cobra.Command, hosts []string) error { return a.runInit(cmd, &f, hosts) },

@@ -1,25 +1,19 @@
 package cli
 
 import (
-	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/tools/backup"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file has the commands for recovery keys, and init --from.
+// This file has the commands for recovery keys.
 
 func init() {
 	register(groupOperate, func(a *app) *cobra.Command {
@@ -107,107 +101,4 @@ func (a *app) listRecoveryKeys(cmd *cobra.Command) error {
 			strings.Join(keys, "\n"), needed, len(keys), map[bool]string{false: "NOT "}[roster.Chartered])
 	}
 	return a.print(map[string]any{"keys": keys, "needed": needed, "backed_up": roster.Chartered}, "%s", text)
-}
-
-// restoreFlags are those of init --from.
-type restoreFlags struct {
-	from string
-	keys []string
-	how  *backup.Archived
-}
-
-func (r *restoreFlags) add(a *app, cmd *cobra.Command) {
-	cmd.Flags().StringVar(&r.from, "from", "", "restore the registry of --config from its archives' backup in this `bucket` or folder")
-	cmd.Flags().StringArrayVar(&r.keys, "recovery-key", nil, "with --from, a recovery key's `file`; give more than half of those appointed")
-	cmd.Flags().String(authorityFlag, "", "with --from, the authority's `file` (default "+registry.AuthorityFile+" beside the config)")
-	r.how = a.addArchivedFlag(cmd)
-}
-
-// check refuses the flags that would be passed over.
-func (r *restoreFlags) check(cmd *cobra.Command) error {
-	names, problem := []string{"recovery-key", authorityFlag, "epoch"}, "--%s needs --from"
-	if r.from != "" {
-		names = []string{"shards", "shard-numbers", "slots", "page-records", "window", "no-merges", "sample", "key", "epoch-interval"}
-		problem = "a restored registry has its own --%s, so leave that out"
-	}
-	if i := slices.IndexFunc(names, cmd.Flags().Changed); i >= 0 {
-		return usageErrorf(problem, names[i])
-	} else if r.from != "" && len(r.keys) == 0 {
-		return usageErrorf("--from needs --recovery-key; without recovery keys, 'shardroot restore' loads the backup into a new registry")
-	} else if r.from != "" {
-		return checkPlaceArgument(cmd, []string{r.from})
-	}
-	return nil
-}
-
-func (a *app) initFrom(cmd *cobra.Command, f *initFlags) (err error) {
-	from := registry.Restoration{From: f.restore.from, Epoch: f.restore.how.Epoch, Warn: f.restore.how.Warn}
-	if from.Config, err = a.clientConfig(); err != nil {
-		return err
-	} else if from.Authority, err = a.readSecret(cmd, authorityFlag, registry.AuthorityFile); err != nil {
-		return err
-	}
-	for _, path := range f.restore.keys {
-		key, err := registry.ReadRecoveryKey(path)
-		if from.RecoveryKeys = append(from.RecoveryKeys, key); err != nil {
-			return err
-		}
-	}
-	bar := new(progress)
-	from.MayHandOver = func(ctx context.Context) error { return checkSealingStopped(ctx, from.Config) }
-	from.Stage = func(name string) func(done, total int) {
-		if bar.clear(); !a.json {
-			a.warn("%s", name)
-		}
-		bar = a.progress(name)
-		return bar.set
-	}
-	done, err := registry.Restore(cmd.Context(), f.dir, f.Spec, from)
-	if bar.clear(); errors.Is(err, backup.ErrGrowing) {
-		return withCode(exitRefused, err)
-	} else if err != nil {
-		return clientError(err)
-	}
-	if from.Config.Front == "" && !slices.ContainsFunc(from.Config.Seeds, func(seed string) bool { return slices.Contains(done.Seeds, seed) }) {
-		a.warn("the config's seeds are none of the new one's, so clients find the registry only if those names lead to its nodes")
-	}
-	chain, config := done.Key.Successions(), filepath.Join(f.dir, registry.ClientFile)
-	start, folders, revokedBy := chain[len(chain)-1], f.folders(), fmt.Sprint("epoch ", done.RevokedBy)
-	if verify.LogOf(done.RevokedBy) > 0 && done.RevokedBy == verify.LogStart(done.RevokedBy) {
-		revokedBy = "the last restore"
-	}
-	return a.print(map[string]any{
-		"config": config, "machines": folders, "shards": done.Shards, "records": done.Records, "revocations": done.Revocations, "revocations_epoch": done.RevokedBy,
-		"log": done.Key.Log(), "origin": done.Key.Origin(), "first_epoch": start.Epoch, "base_epoch": start.Handover.Base, "base_time": start.Handover.BaseTime.UTC(),
-	}, "Restored %s in %s as of epoch %d (%s), and %s as of %s.\nAll that was sealed after epoch %[3]d is declared lost. The registry goes on with epoch %[7]d, in root log %d.\n\n"+
-		"1. Copy each folder in %s to its machine.\n"+
-		"2. On each machine, within a day: shardroot serve FOLDER\n"+
-		"3. Here: shardroot --config %s status\n"+
-		"4. Add an archive with the same bucket. Until then nothing new is backed up.\n\n"+
-		"Readers and publishers keep their configs. Witnesses must be given the new log; see docs/recovery.md.",
-		count(done.Records, "record"), count(done.Shards, "shard"), start.Handover.Base, start.Handover.BaseTime.UTC().Format(time.RFC3339),
-		count(done.Revocations, "revocation"), revokedBy, start.Epoch, done.Key.Log(), filepath.Dir(folders[0]), config)
-}
-
-// sealingLook is how long the seeds get to show a root, and then each later one.
-const sealingLook = 5 * time.Second
-
-// checkSealingStopped refuses a restore while the seeds show new roots, since it would declare all their writes lost (B12).
-func checkSealingStopped(ctx context.Context, config client.Config) error {
-	config.Witnesses, config.Certificate, config.Key = client.Witnesses{}, "", ""
-	c, err := client.New(config, client.Options{MaxRootAge: -1, ReadTimeout: sealingLook})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	// Nodes that have outlived their sealers may have stopped at different epochs.
-	const roots = 4
-	for seen, next := 0, uint64(0); ; seen++ {
-		root, err := c.Root(ctx, client.MinEpoch(next))
-		if err != nil {
-			return ctx.Err()
-		} else if next = root.Epoch + 1; seen+1 == roots {
-			return withCode(exitRefused, fmt.Errorf("the registry is still sealing, now epoch %d, and a restore would declare its later writes lost: stop its sealers first", root.Epoch))
-		}
-	}
 }

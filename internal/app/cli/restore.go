@@ -23,7 +23,7 @@ func restoreCommand(a *app) *cobra.Command {
 		Long: "Load the export in FOLDER into the new, empty registry that --config names, and prove that it\n" +
 			"then holds those records and no others. The new registry has its own id, keys and root log,\n" +
 			"so no published epoch gets a second root. Running it again is safe, and writes only what is missing.\n" +
-			"The export must have the witnesses of OLD_CONFIG, or of --witness. The prefixes whose history\n" +
+			"An export must have the witnesses of OLD_CONFIG, or of --witness. The prefixes whose history\n" +
 			"OLD_CONFIG lists keep it, which takes an operator's credential of the new registry.\n" +
 			"The new registry needs the witnesses of its own config, and those of the flags too if they\n" +
 			"include --witness-relay.\n\n" +
@@ -58,8 +58,10 @@ func (a *app) planRestore(ctx context.Context, dir string, config client.Config,
 	if err != nil {
 		return e, older, nil, err
 	}
-	for _, checked := range []*backup.Export{e, cmp.Or(older, e)} {
-		if err := config.Witnesses.Check(v.Key(), checked.Signed); err != nil {
+	for _, checked := range slices.Compact([]*backup.Export{e, cmp.Or(older, e)}) {
+		if required, err := a.witnessesOf(checked, config.Witnesses); err != nil {
+			return e, older, nil, err
+		} else if err := required.Check(v.Key(), checked.Signed); err != nil {
 			return e, older, nil, fmt.Errorf("%s: %w", checked.Dir, err)
 		}
 	}

@@ -152,6 +152,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		return 0
 	}
 	go first.watch(ctx, p.Log, epoch)
+	go p.claimFirstStart(ctx, first)
 	cluster := &clusterMeter{ask: func() (*wire.Status, error) { return wire.As[*wire.Status](s.Answer(0, &wire.StatusRequest{})) }}
 	return s, api.NewProcess(api.Process{
 		Self: p.Self.ID, Epoch: epoch,
@@ -166,6 +167,6 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 				api.Metric{Name: "sealing_waits", Help: "1 while this sealer waits for keepers or other sealers.", Value: oneIf(s.Waiting() != "")},
 				api.Metric{Name: "sealer_leading", Help: "1 while this sealer leads.", Value: oneIf(s.Leading())})
 		},
-		Ready: s.Unready,
+		Ready: func() error { return first.explain(s.Unready()) },
 	}), nil
 }

@@ -39,7 +39,7 @@ func (p *Process) FirstStart(now time.Time) wire.FirstStart {
 		return wire.FirstStartUnallowed
 	}
 	text, err := userfile.ReadText(p.Path(FirstStartFile))
-	if err != nil {
+	if err != nil || p.MustClaim() {
 		return wire.FirstStartUnallowed
 	}
 	// A wrong clock, here or where the right was given, may prolong it by one more life at most.
@@ -63,7 +63,7 @@ func (p *Process) EndFirstStart() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return errors.Join(err, markStarted(p.Dir))
+	return errors.Join(err, markStarted(p.Dir), p.dropClaim())
 }
 
 func markStarted(dir string) error {

@@ -14,8 +14,9 @@ import (
 )
 
 // A recovery key's file has the private key in PEM, and then a line for each hand-over that it has signed.
+// A second line marks one as unused until machines' folders are written for it.
 const (
-	signedLine = "signed %s %d\n"
+	signedLine, unusedLine = "signed %s %d\n", "unused %x %d\n"
 	// PublicSuffix ends the name of the file beside it, which has publicPrefix and the public key in hex.
 	PublicSuffix = ".pub"
 	publicPrefix = "shardroot-recovery-key "
@@ -67,30 +68,51 @@ func ReadRecoveryKey(path string) (*RecoveryKey, error) {
 	return &RecoveryKey{target, private}, err
 }
 
-// lastSigned returns the highest root log to which k has handed a registry over, or zero, and the text of its file.
-func (k *RecoveryKey) lastSigned(registry [32]byte) (last uint64, text []byte, err error) {
-	text, err = userfile.ReadText(k.path)
-	for line := range strings.Lines(string(text)) {
+// lastSigned returns the highest root log to which k has handed a registry over, and the highest that may have run. Either may be zero.
+func (k *RecoveryKey) lastSigned(registry [32]byte) (last, used uint64, text string, _ error) {
+	data, err := userfile.ReadText(k.path)
+	text = strings.TrimSpace(string(data)) + "\n"
+	for line := range strings.Lines(text) {
 		var id string
 		var log uint64
 		if line = strings.TrimSpace(line); !strings.HasPrefix(line, "signed ") {
 			continue
 		} else if _, err := fmt.Sscanf(line+"\n", signedLine, &id, &log); err != nil {
-			return 0, nil, fmt.Errorf("%s has a damaged line, %.100q: %w", k.path, line, err)
-		} else if id == hex.EncodeToString(registry[:]) {
-			last = max(last, log)
+			return 0, 0, "", fmt.Errorf("%s has a damaged line, %.100q: %w", k.path, line, err)
+		} else if id != hex.EncodeToString(registry[:]) {
+			continue
+		}
+		if last = max(last, log); !strings.Contains(text, fmt.Sprintf(unusedLine, registry, log)) {
+			used = max(used, log)
 		}
 	}
-	return last, text, err
+	return last, used, text, err
 }
 
 // noteSigning durably records that k is about to sign for a root log. It refuses one that is no later than the last.
 func (k *RecoveryKey) noteSigning(registry [32]byte, log uint64) error {
-	last, text, err := k.lastSigned(registry)
-	if err == nil && last >= log {
-		return fmt.Errorf("%s has signed for root log %d meanwhile", k.path, last)
-	} else if err == nil {
-		err = userfile.Replace(k.path, fmt.Appendf(nil, "%s\n"+signedLine, strings.TrimSpace(string(text)), hex.EncodeToString(registry[:]), log), 0o600)
+	return k.note(registry, func(last uint64, text string) (string, error) {
+		if last >= log {
+			return "", fmt.Errorf("%s has signed for root log %d meanwhile", k.path, last)
+		}
+		return text + fmt.Sprintf(signedLine, hex.EncodeToString(registry[:]), log) + fmt.Sprintf(unusedLine, registry, log), nil
+	})
+}
+
+// noteUse durably records that machines' folders are about to be written for a root log.
+func (k *RecoveryKey) noteUse(registry [32]byte, log uint64) error {
+	return k.note(registry, func(_ uint64, text string) (string, error) {
+		return strings.ReplaceAll(text, fmt.Sprintf(unusedLine, registry, log), ""), nil
+	})
+}
+
+func (k *RecoveryKey) note(registry [32]byte, edit func(last uint64, text string) (string, error)) error {
+	last, _, text, err := k.lastSigned(registry)
+	if err == nil {
+		text, err = edit(last, text)
+	}
+	if err == nil {
+		err = userfile.Replace(k.path, []byte(text), 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("a recovery key must note in its file what it signs: %w", err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,15 +16,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/crypto/ceremony"
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/chronicler"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/tools/backup"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -34,7 +39,9 @@ const (
 	restoringName = "restore"
 	// restoringFile is the lock of a folder that Restore has yet to finish, and so may empty.
 	restoringFile = restoringName + "." + lockfile.Name
-	scratchDir    = "scratch"
+	// scratchDir has what a later call can go on from: the replay, the opening key, and a file for each hand-over that was signed.
+	scratchDir   = "scratch"
+	signedPrefix = "signed-"
 )
 
 // A Restoration is what Restore needs beside a Spec.
@@ -46,8 +53,12 @@ type Restoration struct {
 	Config       client.Config
 	Authority    []byte // the content of its AuthorityFile
 	RecoveryKeys []*RecoveryKey
-	// MayHandOver is asked at the start, and again before anything is signed.
-	MayHandOver func(context.Context) error
+	// Issued, unless empty, is a folder that may have an IssuedDir, which the new one gets too.
+	Issued string
+	// MayHandOver is asked at the start, and again before anything is signed. It is given the key that the backup ends with.
+	MayHandOver func(context.Context, *verify.RegistryKey) error
+	// Accept is shown the plan, and nothing is signed unless it returns nil. It reports whether it has waited for a person.
+	Accept func(*backup.RecoveryPlan) (waited bool, _ error)
 	// Stage begins a stage of the work, and returns what follows its progress.
 	Stage func(name string) func(done, total int)
 	Warn  func(error)
@@ -55,40 +66,58 @@ type Restoration struct {
 
 // Restored says what Restore has made.
 type Restored struct {
-	Key                          *verify.RegistryKey // it ends with the hand-over
-	Shards, Records, Revocations int
-	// RevokedBy is the epoch up to which it has every revocation.
-	RevokedBy uint64
-	Seeds     []string
+	*backup.RecoveryPlan
+	Key   *verify.RegistryKey // it ends with the hand-over
+	Seeds []string
 }
 
 // A restoring is a founding that goes on from a backup.
 type restoring struct {
 	*founding
 	Restoration
-	backup *backup.Recovery
+	backup   *backup.Recovery
+	accepted *backup.RecoveryPlan
 }
 
+// errOwnHandover means that the backup has just been given a hand-over that an interrupted call signed in the same folder.
+var errOwnHandover = errors.New("an earlier hand-over of this folder's has been stored")
+
 // Restore is Create for a registry that has lost its cluster. It takes the machines and the scaling from spec, and the rest from
-// the backup. dir may also be what an interrupted call has left. Each call that gets as far as signing uses up a root log.
-func Restore(ctx context.Context, dir string, spec Spec, from Restoration) (_ *Restored, err error) {
-	r := &restoring{founding: &founding{dir: dir, spec: spec}, Restoration: from}
-	if err := r.open(ctx); err != nil {
-		return nil, err
+// the backup. It goes on from what an earlier call that failed has left in dir. Each call that gets as far as signing uses up a root log.
+func Restore(ctx context.Context, dir string, spec Spec, from Restoration) (*Restored, error) {
+	for {
+		r := &restoring{founding: &founding{dir: dir, spec: spec}, Restoration: from}
+		if err := r.run(ctx); err == nil {
+			return &Restored{r.accepted, r.key, r.seeds()}, nil
+		} else if !errors.Is(err, errOwnHandover) {
+			return nil, err
+		}
 	}
-	held, err := beginRestoring(dir)
+}
+
+func (r *restoring) run(ctx context.Context) error {
+	if err := r.open(ctx); err != nil {
+		return err
+	}
+	held, err := beginRestoring(r.dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer held.Close()
-	if err = errors.Join(r.write(ctx), r.backup.Close(), os.RemoveAll(filepath.Join(dir, scratchDir))); err == nil {
+	if err = errors.Join(r.write(ctx), r.backup.Close()); err == nil {
+		err = os.RemoveAll(r.scratch())
+	}
+	if err == nil {
 		err = r.finish()
 	}
 	if err != nil {
-		return nil, errors.Join(err, emptyRestoring(dir), os.Remove(filepath.Join(dir, restoringFile)))
+		return errors.Join(err, keepOnlyScratch(r.dir))
 	}
-	done := &Restored{r.key, len(r.genesis.Shards), r.backup.Records(), len(r.genesis.Restored.Revoked), r.backup.CharterEpoch(ctx), r.seeds()}
-	return done, os.Remove(filepath.Join(dir, restoringFile))
+	return os.Remove(filepath.Join(r.dir, restoringFile))
+}
+
+func (r *restoring) scratch(name ...string) string {
+	return filepath.Join(append([]string{r.dir, scratchDir}, name...)...)
 }
 
 // open makes every check that needs no long work.
@@ -121,10 +150,12 @@ func (r *restoring) open(ctx context.Context) error {
 	if len(given) <= len(appointed)/2 {
 		return fmt.Errorf("a hand-over takes %d of the registry's %d recovery keys, and not %d", len(appointed)/2+1, len(appointed), len(given))
 	}
-	return r.MayHandOver(ctx)
+	return r.mayHandOver(ctx)
 }
 
-// beginRestoring returns the lock of a folder that is empty but for its mark.
+func (r *restoring) mayHandOver(ctx context.Context) error { return r.MayHandOver(ctx, r.backup.Key) }
+
+// beginRestoring returns the lock of a folder that is empty but for its mark and its scratch.
 func beginRestoring(dir string) (*lockfile.Held, error) {
 	mark := filepath.Join(dir, restoringFile)
 	_, unmarked := os.Lstat(mark)
@@ -136,16 +167,16 @@ func beginRestoring(dir string) (*lockfile.Held, error) {
 	held, err := lockfile.LockFile(filepath.Join(dir, restoringName))
 	if err != nil {
 		return nil, err
-	} else if err := errors.Join(syncPath(dir), emptyRestoring(dir)); err != nil {
+	} else if err := errors.Join(syncPath(dir), keepOnlyScratch(dir)); err != nil {
 		return nil, errors.Join(err, held.Close())
 	}
 	return held, nil
 }
 
-func emptyRestoring(dir string) error {
+func keepOnlyScratch(dir string) error {
 	entries, err := durable.Entries(dir)
 	for _, entry := range entries {
-		if entry.Name() != restoringFile {
+		if entry.Name() != restoringFile && entry.Name() != scratchDir {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
 		}
 	}
@@ -153,13 +184,14 @@ func emptyRestoring(dir string) error {
 }
 
 func (r *restoring) write(ctx context.Context) error {
-	scratch := filepath.Join(r.dir, scratchDir)
-	if err := os.Mkdir(scratch, 0o700); err != nil {
+	if err := os.MkdirAll(r.scratch(), 0o700); err != nil {
 		return err
-	} else if err := r.backup.Replay(ctx, backup.Archived{Epoch: r.Epoch, Scratch: scratch, Replayed: r.Stage("Replaying epochs"), Warn: r.Warn}); err != nil {
+	} else if err := r.backup.Replay(ctx, backup.Archived{Epoch: r.Epoch, Scratch: r.scratch(), Replayed: r.Stage("Replaying epochs"), Warn: r.Warn}); err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{r.planShards, r.copyKey, r.writeBases, r.awaitStill, r.MayHandOver, r.handOver} {
+	for _, step := range []func(context.Context) error{
+		r.planShards, r.copyKey, r.writeBases, r.writeRoots, r.copyIssued, r.awaitStill, r.mayHandOver, r.ask, r.handOver,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -170,6 +202,11 @@ func (r *restoring) write(ctx context.Context) error {
 	}
 	for _, p := range slices.Concat(r.nodes, r.sealers) {
 		if err := p.markLog(r.key.Log()); err != nil {
+			return err
+		}
+	}
+	for _, p := range r.sealers {
+		if err := p.requireClaim(r.From); err != nil {
 			return err
 		}
 	}
@@ -222,7 +259,16 @@ func (r *restoring) keptPrefixes() (all wire.Histories) {
 }
 
 func (r *restoring) copyKey(ctx context.Context) error {
-	if err := r.copyOpeningKey(ctx, r.backup.FetchSlice(ctx), r.Stage("Copying the opening key")); err != nil {
+	r.manifest = r.backup.Manifest
+	kept, first := setup.NewFolder(vfs.Default, r.scratch(KeyDir), r.manifest, r.backup.FetchSlice(ctx)), r.sealers[0].Path(KeyDir)
+	if err := setup.EachShard(ctx, r.shape.Shards(), r.Stage("Copying the opening key"), func(shard uint32) error {
+		if err := kept.Ensure(shard); err != nil {
+			return err
+		}
+		return kept.Link(shard, first)
+	}); err != nil {
+		return fmt.Errorf("copy the opening key: %w", err)
+	} else if err := setup.WriteManifest(vfs.Default, first, r.manifest); err != nil {
 		return err
 	}
 	return errors.Join(r.commitPages(ctx, r.Stage("Committing to shards"), func(s *wire.ShardState) (changes []commitment.Change) {
@@ -236,7 +282,7 @@ func (r *restoring) copyKey(ctx context.Context) error {
 
 // writeBases gives each member of a shard its records. With hard links this machine needs room for one copy.
 func (r *restoring) writeBases(ctx context.Context) error {
-	written := func(shard uint32) string { return filepath.Join(r.dir, scratchDir, backup.BaseName(shard)) }
+	written := func(shard uint32) string { return r.scratch(backup.BaseName(shard)) }
 	if err := r.backup.WriteBases(ctx, written, r.Stage("Writing shards")); err != nil {
 		return err
 	}
@@ -256,6 +302,45 @@ func (r *restoring) awaitStill(ctx context.Context) error {
 	return r.backup.AwaitStill(ctx)
 }
 
+// copyIssued keeps the names by which revoke tells a mistake from a publisher.
+func (r *restoring) copyIssued(context.Context) error {
+	from := filepath.Join(r.Issued, IssuedDir)
+	if _, err := os.Stat(from); r.Issued == "" || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err := os.CopyFS(filepath.Join(r.dir, IssuedDir), os.DirFS(from)); err != nil {
+		r.Warn(fmt.Errorf("revoke will need --unlisted for some earlier names: %w", err))
+	}
+	return nil
+}
+
+// ask has the plan accepted. A person may take long over it, so the last checks are then made again.
+func (r *restoring) ask(ctx context.Context) error {
+	plan, err := r.backup.Plan(ctx)
+	if err != nil {
+		return err
+	}
+	var used uint64
+	for _, k := range r.RecoveryKeys {
+		_, own, _, err := k.lastSigned(r.backup.Key.ID())
+		if used = max(used, own); err != nil {
+			return err
+		}
+	}
+	if used > r.backup.Key.Log() {
+		plan.Doubts = append(plan.Doubts, fmt.Errorf("these keys have signed for root log %d, which this backup lacks; if that has run, its writes are lost, and its readers will refuse this hand-over", used))
+	}
+	waited, err := r.Accept(plan)
+	if err == nil && waited {
+		if err = r.mayHandOver(ctx); err == nil {
+			err = r.backup.AwaitStill(ctx)
+		}
+	}
+	if err == nil {
+		r.accepted = plan
+	}
+	return err
+}
+
 // handOver completes the registry key. Its hand-over reaches no folder before the backup has it (B10).
 func (r *restoring) handOver(ctx context.Context) error {
 	signers, err := r.newSigners()
@@ -263,15 +348,13 @@ func (r *restoring) handOver(ctx context.Context) error {
 		return err
 	}
 	key, base := r.backup.Key, r.backup.Base.Signed
+	assert.That(r.accepted != nil && r.accepted.Base == base.Epoch, "a hand-over has the base that was accepted")
 	log := key.Log() + 1
 	for _, k := range r.RecoveryKeys {
-		last, _, err := k.lastSigned(key.ID())
+		last, _, _, err := k.lastSigned(key.ID())
 		if log = max(log, last+1); err != nil {
 			return err
 		}
-	}
-	if log > key.Log()+1 {
-		r.Warn(fmt.Errorf("these keys have signed for root log %d, which the backup lacks; if that restore was not interrupted, its readers will refuse this one", log-1))
 	}
 	next := verify.Succession{Epoch: log * verify.LogEpochs, Sealers: signers, Handover: &verify.Handover{
 		Base: base.Epoch, BaseTime: base.Time, RecoveryKeys: r.backup.Charter.RecoveryKeys, Appointment: r.backup.Appointment,
@@ -290,9 +373,6 @@ func (r *restoring) handOver(ctx context.Context) error {
 		return err
 	}
 	r.genesis.RegistryKey, r.genesis.Restored.RegistryKey = r.key.Bytes(), r.key.Bytes()
-	if err := r.writeRoots(ctx); err != nil {
-		return err
-	}
 	// The new sealers appoint the same keys at once, so a second restore can go on from this one whatever becomes of it.
 	first := &wire.SignedCharter{Epoch: next.Epoch, Text: codec.Append(nil, &r.genesis.Restored.Charter)}
 	for _, p := range r.sealers {
@@ -304,23 +384,42 @@ func (r *restoring) handOver(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.backup.RecordHandover(ctx, first)
+	if err := r.record(ctx, first); err != nil {
+		return err
+	}
+	for _, k := range r.RecoveryKeys {
+		if err := k.noteUse(key.ID(), log); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// writeRoots gives each sealer the root log so far.
+// record stores the hand-over. One that an interrupted call had proposed may win in its place, and is then to be followed.
+func (r *restoring) record(ctx context.Context, first *wire.SignedCharter) error {
+	noteOf := func(c *wire.SignedCharter) string {
+		return r.scratch(fmt.Sprintf("%s%x", signedPrefix, sha256.Sum256(c.Text)))
+	}
+	if err := userfile.Write(noteOf(first), nil, 0o600); err != nil {
+		return err
+	}
+	err := r.backup.RecordHandover(ctx, first)
+	if errors.Is(err, objects.ErrHandedOver) {
+		if winner, unread := r.backup.Successor(ctx); unread == nil && os.Remove(noteOf(winner)) == nil {
+			return errOwnHandover
+		}
+	}
+	return err
+}
+
+// writeRoots gives each sealer the root log up to the base.
 func (r *restoring) writeRoots(ctx context.Context) error {
 	first := r.sealers[0].Path(DataDir)
-	roots, err := chronicler.OpenRoots(vfs.Default, first, r.key)
+	roots, err := chronicler.OpenRoots(vfs.Default, first, r.backup.Key)
 	if err != nil {
 		return err
 	}
-	lacking, err := r.backup.WriteRoots(ctx, roots, r.Stage("Copying the root log"))
-	if err = errors.Join(err, roots.Close()); err != nil {
-		return err
-	}
-	for _, epochs := range lacking {
-		r.Warn(fmt.Errorf("the backup lacks the roots of epochs %d to %d, so a reader whose saved root is among those must drop it", epochs.First, epochs.End-1))
-	}
+	err = errors.Join(r.backup.WriteRoots(ctx, roots, r.Stage("Copying the root log")), roots.Close())
 	for i := 1; i < len(r.sealers) && err == nil; i++ {
 		err = os.CopyFS(r.sealers[i].Path(DataDir), os.DirFS(first))
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file keeps each hand-over, as the first charter of the new root log. It is the only object whose name has no
-// hash. That name is the number of the log which it ends, and it is never replaced, so the hand-overs form one line (B10).
+// This file keeps each hand-over, as the first charter of the new root log. Its name has no
+// hash, but is the number of the log which it ends, and it is never replaced, so the hand-overs form one line (B10).
 
 // ErrHandedOver means that another hand-over has ended the same root log.
 var ErrHandedOver = errors.New("another restore has handed the registry over meanwhile")
@@ -52,17 +52,11 @@ func Handover(ctx context.Context, store bucket.Store, key *verify.RegistryKey, 
 // PutHandover stores the charter that follows a root log, and returns nil only if the store then has no other.
 func PutHandover(ctx context.Context, store bucket.Creator, id [32]byte, endedLog uint64, signed *wire.SignedCharter) error {
 	path, data := handoverPath(id, endedLog), codec.Append(nil, charterFile(signed))
-	// A put whose reply was lost is repeated, and then refused, so only what is read back counts.
-	failure := store.Create(ctx, path, bytes.NewReader(data))
-	switch stored, err := bucket.Get(ctx, store, path, maxObjectBytes); {
-	case err != nil:
-		return errors.Join(failure, err)
-	case !bytes.Equal(stored, data):
+	stored, err := bucket.Settle(ctx, store, path, data, maxObjectBytes)
+	if err == nil && !bytes.Equal(stored, data) {
 		return ErrHandedOver
-	case errors.Is(failure, bucket.ErrExists):
-		return nil
 	}
-	return failure
+	return err
 }
 
 // Logs returns the numbers of the root logs that have a folder in a store, and of those that a hand-over there has ended. Both ascend.
@@ -79,4 +73,9 @@ func Logs(ctx context.Context, store bucket.Store, id [32]byte) (begun, ended []
 	}
 	begun, ended = numbersIn(registryPrefix(id)), numbersIn(registryPrefix(id)+handoversFolder)
 	return begun, ended, err
+}
+
+// ClaimStart stores who has a sealer's seat at the first start of a root log, unless another has. It returns the one that has (B14).
+func ClaimStart(ctx context.Context, store bucket.Creator, log Log, seat wire.Peer, claimant []byte) ([]byte, error) {
+	return bucket.Settle(ctx, store, fmt.Sprintf("%s/starts/%d-%v", registryPrefix(log.Registry), log.Number, seat), claimant, maxObjectBytes)
 }

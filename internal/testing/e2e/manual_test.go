@@ -64,6 +64,7 @@ func newManual(t *testing.T) *manual {
 	m := &manual{T: t, dir: t.TempDir(), localize: strings.NewReplacer(
 		"10.0.0.", "127.0.0.",
 		"shardroot init", fmt.Sprintf("shardroot init --port %d --shards 12 --slots 64 --window 20 --epoch-interval %v", port, EpochInterval),
+		"reader.json init", fmt.Sprint("reader.json init --port ", port),
 		"--port 7403", fmt.Sprint("--port ", port+3),
 		"shardroot invite", fmt.Sprint("shardroot invite --port ", port),
 		"shardroot ready", fmt.Sprint("shardroot ready --timeout ", Patience),

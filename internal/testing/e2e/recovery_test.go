@@ -44,6 +44,13 @@ type drill struct {
 
 // startDrill founds a registry with an archive and three recovery keys.
 func startDrill(t *testing.T, initFlags ...string) *drill {
+	d := foundDrill(t, initFlags...)
+	d.addArchive()
+	return d
+}
+
+// foundDrill leaves the archives to its caller.
+func foundDrill(t *testing.T, initFlags ...string) *drill {
 	d := &drill{T: t, bucket: buckettest.Start(t, devcluster.FreePorts), dir: t.TempDir(), offline: t.TempDir(), archivePort: devcluster.FreePorts(2)}
 	d.url, d.current = d.bucket.Place("registry").URL, filepath.Join(d.dir, "first")
 	machines := "host,port,domain\n"
@@ -54,7 +61,6 @@ func startDrill(t *testing.T, initFlags ...string) *drill {
 	d.run(append([]string{"init", "--dir", d.current, "--machines", d.kept("machines.csv"), "--shards=6", "--slots=64", "--page-records=16"}, initFlags...)...).want(t, 0, "")
 	t.Cleanup(d.kill)
 	d.serveAll()
-	d.addArchive()
 	for _, key := range []string{"k1", "k2", "k3"} {
 		d.run("recovery-key", "new", d.kept(key)).want(t, 0, "offline")
 	}
@@ -140,9 +146,11 @@ func (d *drill) awaitReady() {
 	}
 }
 
-func (d *drill) addArchive() {
-	folder := filepath.Join(d.current, "machines", "archive")
-	invitation := d.operate("invite", "127.0.0.1", "--archive", "--bucket", d.url, fmt.Sprint("--port=", d.archivePort)).want(d.T, 0, "").Stdout
+func (d *drill) addArchive() { d.joinArchive("archive", fmt.Sprint("--port=", d.archivePort)) }
+
+func (d *drill) joinArchive(name string, flags ...string) {
+	folder := filepath.Join(d.current, "machines", name)
+	invitation := d.operate(append([]string{"invite", "127.0.0.1", "--archive", "--bucket", d.url}, flags...)...).want(d.T, 0, "").Stdout
 	d.run("join", "--no-serve", folder, strings.TrimSpace(invitation)).want(d.T, 0, "")
 	d.serve(folder)
 }
@@ -530,13 +538,16 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 	browser("watch", done.FirstEpoch+1, fmt.Sprintf("steps:lost,stays [%d]", done.Base))
 	for _, w := range watchers {
 		var update *client.Update
-		Eventually(t, func() (err error) {
-			update, err = w.Next(t.Context())
-			return err
-		})
+		// The backup may have idle epochs after the last write that stayed.
+		for update == nil || update.Signed.Epoch <= done.Base && len(update.Changes) == 0 && !update.Lost {
+			Eventually(t, func() (err error) {
+				update, err = w.Next(t.Context())
+				return err
+			})
+		}
 		undone := slices.ContainsFunc(update.Changes, func(c client.Change) bool { return string(c.Value) == "stays" })
 		if isLost := update.Since == lost.Epoch; update.Signed.Epoch != done.FirstEpoch || update.Lost != isLost || undone != isLost || update.NetOnly != (update.Since < done.Base) {
-			t.Errorf("from epoch %d a watcher took the step %+v", update.Since, update)
+			t.Errorf("after the base %d a watcher took the step %+v to epoch %d", done.Base, update, update.Signed.Epoch)
 		}
 	}
 	watch("state", fmt.Sprint("--until=", done.FirstEpoch+1)).want(t, 0, `"skipped":0,"changes":1,"since_lost":true`)
@@ -738,6 +749,10 @@ func TestAWitnessOfLostEpochsGoesOnWithTheNewLog(t *testing.T) {
 		c.get(t, "a", stayed+16) // An object may have been on its way.
 		c.get(t, "a", c.put(t, "a", "lost"))
 	})
+	rehearsal := []string{"verify-export", d.url, "--config", d.kept(registry.ClientFile)}
+	d.run(rehearsal...).want(t, 0, "no witness")
+	d.run(append(rehearsal, "--witness", w.key)...).want(t, exitUsage, "no cosignatures")
+	d.run("restore", d.url, "--from", d.kept(registry.ClientFile), "--config", Start(t).ConfigPath()).want(t, 0, "no witness")
 	done := d.restore("second", "k1")
 	d.serveAll()
 	if got, err := c.Get(t.Context(), []byte("a"), client.MinEpoch(done.FirstEpoch)); err == nil {

@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
-	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/crypto/rootlog"
-	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -24,20 +21,9 @@ type Archived struct {
 	// Replayed follows the epochs, and Warn is told of each fault that other objects make up for.
 	Replayed Progress
 	Warn     func(error)
-	// Scratch is the folder for the replay, or empty for the system's.
+	// Scratch, unless empty, is a folder in which the replay is kept, so that a later one of the same epoch goes on from it.
 	Scratch string
 }
-
-// A chain is a run, and the epochs that it may bring back.
-type chain struct {
-	*objects.Run
-	epochs wire.EpochSet
-	// It has all epochs before homeEnd, and some before end.
-	homeEnd, end uint64
-}
-
-// holed reports whether it goes on after an epoch which it lacks.
-func (c *chain) holed() bool { return c.end > c.homeEnd }
 
 // OpenAny is Open for a place that has an export, or else the objects of archives. It replays those into a
 // temporary folder, and proves that they give exactly the records under a signed root. Close the result.
@@ -58,12 +44,20 @@ func OpenAny(ctx context.Context, v *verify.Verifier, dir string, how Archived) 
 	} else if len(found.shelves) == 0 {
 		return nil, fmt.Errorf("%w; nor has an archive of this registry written there", noExport)
 	}
+	if err := found.survey(ctx); err != nil {
+		return nil, err
+	}
 	e = &Export{Dir: dir, verifier: v.WithKey(found.key), place: where}
 	if err := e.replayStock(ctx, found, how); err != nil {
 		return nil, err
 	}
-	if newest := found.newestCharter(ctx, how.Warn); newest != nil {
-		e.Charter = newest.Charter
+	for _, fault := range found.newest.CharterFaults {
+		// An archive that has just joined has none yet.
+		if found.charter == nil || !errors.Is(fault, fs.ErrNotExist) {
+			how.Warn(fault)
+		}
+	}
+	if e.Charter = found.charter; e.Charter != nil {
 		for _, h := range e.Charter.Histories {
 			e.ownHistory = append(e.ownHistory, h.Prefix)
 		}
@@ -71,146 +65,85 @@ func OpenAny(ctx context.Context, v *verify.Verifier, dir string, how Archived) 
 	return e, nil
 }
 
-// replayStock takes an epoch that a hand-over has declared lost only if that is asked for.
-func (e *Export) replayStock(ctx context.Context, found *stock, how Archived) error {
-	var chains []*chain
-	for _, shelf := range found.shelves {
-		more, err := chainsOf(ctx, shelf)
-		if chains = append(chains, more...); err != nil {
+// replayStock takes the survey's newest epoch, or the one that is asked for. To pass over damage to an earlier one is for the operator to choose.
+func (e *Export) replayStock(ctx context.Context, s *stock, how Archived) (err error) {
+	q, f := s.query(), s.newest
+	q.Unsound = map[objects.RunID]uint64{}
+	var faults []error
+	if q.Epoch = how.Epoch; q.Epoch != nil {
+		if f, err = objects.Survey(ctx, e.place, q); err != nil {
 			return err
 		}
 	}
-	for i := 0; i < len(chains) && how.Epoch == nil; i++ {
-		c := chains[i]
-		end := rootlog.Lost(found.key.Lost()).Clip(c.First(), wire.NoEpoch)
-		c.epochs, c.end, c.homeEnd = c.epochs.Within(wire.Epochs{End: end}), min(c.end, end), min(c.homeEnd, end)
+	for _, run := range f.Beyond {
+		if run.Fault == nil || q.Epoch != nil {
+			continue
+		}
+		// Other runs make up for a break only if they go past it, and about as far.
+		if faults = append(faults, run.Fault); run.BrokenAt >= f.RecordsEnd || s.isFarBeyond(f.RecordsEnd-1, run.End-1) {
+			return e.errDamaged(faults, f)
+		}
 	}
-	if err := e.replayBest(ctx, chains, how); err != nil {
-		return fmt.Errorf("%s: %w", e.Dir, err)
+	for wantedEnd := f.RecordsEnd; f.RecordsEnd > 0 && f.RecordsEnd >= wantedEnd; {
+		err := e.replay(ctx, f, how)
+		if err == nil {
+			for _, fault := range faults {
+				how.Warn(fault)
+			}
+			e.stock, e.findings = s, f
+			return nil
+		}
+		spoilt, ok := errors.AsType[*runError](err)
+		if !ok {
+			return fmt.Errorf("%s: %w", e.Dir, err)
+		}
+		q.Unsound[spoilt.run], faults = spoilt.epoch, append(faults, err)
+		if f, err = objects.Survey(ctx, e.place, q); err != nil {
+			return err
+		}
 	}
-	return nil
+	switch {
+	case len(faults) == 0 && q.Epoch != nil:
+		return fmt.Errorf("%s: the archives' objects do not have epoch %d of every key", e.Dir, *q.Epoch)
+	case len(faults) == 0:
+		return fmt.Errorf("%s: %w", e.Dir, f.Lack())
+	case q.Epoch != nil:
+		q.Epoch = nil
+		if f, err = objects.Survey(ctx, e.place, q); err != nil {
+			return err
+		}
+	}
+	return e.errDamaged(faults, f)
 }
 
-func chainsOf(ctx context.Context, shelf *objects.Shelf) (chains []*chain, _ error) {
-	names, err := shelf.Runs(ctx)
-	for _, name := range slices.Backward(names) { // The later one starts, the less there is to replay.
-		run := shelf.Run(name)
-		if err := run.List(ctx); err != nil {
-			return nil, err
-		}
-		x := run.Extent()
-		chains = append(chains, &chain{run, x.BackedUp, x.HomeEnd, x.End})
-		run.Forget()
+// errDamaged names the newest epoch that is left.
+func (e *Export) errDamaged(faults []error, left *objects.Findings) error {
+	advice := "no other epoch is left to try"
+	if left.RecordsEnd > 0 {
+		advice = fmt.Sprintf("the newest that is left to try is --epoch %d", left.RecordsEnd-1)
 	}
-	return chains, err
+	return fmt.Errorf("%s: %w", e.Dir, damaged(fmt.Errorf("%w; %s", errors.Join(faults...), advice)))
 }
 
-// lastEpochs returns those that may be the newest which all keys have, from the latest on.
-func lastEpochs(chains []*chain) (epochs []uint64) {
-	for _, c := range chains {
-		for _, run := range c.epochs {
-			epochs = append(epochs, run.End-1)
-		}
-	}
-	slices.Sort(epochs)
-	slices.Reverse(epochs)
-	return slices.Compact(epochs)
-}
-
-// replayBest goes back to an earlier epoch only if the later ones were never whole. To pass over damage is for the operator to choose.
-func (e *Export) replayBest(ctx context.Context, chains []*chain, how Archived) error {
-	epochs := lastEpochs(chains)
-	if how.Epoch != nil {
-		epochs = []uint64{*how.Epoch}
-	}
-	var faults []error
-	for _, epoch := range epochs {
-		for _, c := range chains {
-			if how.Epoch == nil && c.holed() && c.end > epoch+1 && !slices.ContainsFunc(chains, func(o *chain) bool { return !o.holed() && o.end >= c.end }) {
-				faults = append(faults, fmt.Errorf("run %s goes on to epoch %d, but lacks some objects before that", c.Name(), c.end-1))
-			}
-		}
-		for holes := len(faults); holes == 0; {
-			whole, err := e.replay(ctx, chains, epoch, how)
-			if whole {
-				for _, fault := range faults {
-					how.Warn(fault)
-				}
-				return nil
-			}
-			spoilt, ok := errors.AsType[*chainError](err)
-			if !ok && err != nil {
-				return err
-			} else if !ok {
-				break
-			}
-			spoilt.chain.epochs, faults = spoilt.chain.epochs.Within(wire.Epochs{End: spoilt.epoch}), append(faults, err)
-		}
-		if len(faults) > 0 {
-			advice := "no other epoch is left to try"
-			if left := lastEpochs(chains); len(left) > 0 {
-				advice = fmt.Sprintf("the newest that is left to try is --epoch %d", left[0])
-			}
-			return damaged(fmt.Errorf("%w; %s", errors.Join(faults...), advice))
-		}
-	}
-	if how.Epoch != nil {
-		return fmt.Errorf("the archives' objects do not have epoch %d of every key", *how.Epoch)
-	}
-	return errors.New("the archives' objects have no epoch of every key yet")
-}
-
-// A chainError says that a run is of no use from an epoch on.
-type chainError struct {
-	chain *chain
+// A runError says that a run is of no use from an epoch on.
+type runError struct {
+	run   objects.RunID
 	epoch uint64
 	error
 }
 
-func (e *chainError) Unwrap() error { return e.error }
+func (e *runError) Unwrap() error { return e.error }
 
-// blame returns err, which may be nil. Unless it is a fault of the store or of this machine, it is c's from an epoch on.
-func (c *chain) blame(epoch uint64, err error) error {
+// blame returns err, which may be nil. Unless it is a fault of the store or of this machine, it is the run's from an epoch on.
+func (r *replay) blame(epoch uint64, err error) error {
 	if isDamage(err) {
-		return &chainError{c, epoch, err}
+		return &runError{r.ID(), epoch, err}
 	}
 	return err
 }
 
-// cover returns runs that together have every shard of an epoch, with the shards to take from each. It returns nil if there are none.
-func (e *Export) cover(ctx context.Context, chains []*chain, epoch uint64) (all []*replay, _ error) {
-	var offers []*replay
-	for _, c := range chains {
-		if !c.epochs.Has(epoch) {
-			continue
-		}
-		epochs, err := c.Epochs(ctx, epoch)
-		r := &replay{chain: c}
-		if err == nil {
-			r.shards, err = epochs[0].Table()
-		}
-		if err == nil {
-			r.signed, err = e.verifier.Key().CheckSignedRoot(epochs[0].SignedRoot)
-		}
-		if err == nil && r.signed.Epoch != epoch {
-			err = damaged(fmt.Errorf("run %s has another epoch's root for epoch %d", c.Name(), epoch))
-		}
-		if err != nil {
-			return nil, c.blame(epoch, err)
-		}
-		offers = append(offers, r)
-	}
-	for key := []byte(nil); ; {
-		i := slices.IndexFunc(offers, func(r *replay) bool { return page.Within(key, r.shards[0].Lo, r.shards[len(r.shards)-1].Hi) })
-		if i < 0 {
-			return nil, nil
-		}
-		r := offers[i]
-		r.shards = slices.DeleteFunc(r.shards, func(s objects.Shard) bool { return !page.Below(key, s.Hi) })
-		if all, key = append(all, r), r.shards[len(r.shards)-1].Hi; len(key) == 0 {
-			return all, nil
-		}
-	}
+func isDamage(err error) bool {
+	return errors.Is(err, objects.ErrDamaged) || bucket.IsLost(err) || errors.Is(err, verify.ErrInvalid)
 }
 
 // CheckKey reads the opening key beside archives' objects, and returns how many of its files are missing or damaged.
@@ -236,7 +169,7 @@ func (e *Export) CheckKey(ctx context.Context, progress Progress) (lacking int, 
 		_, err := objects.Read(ctx, e.place, dir+"/"+names[label])
 		if err == nil {
 			sound.Add(1)
-		} else if !errors.Is(err, objects.ErrDamaged) {
+		} else if !isDamage(err) {
 			return err
 		}
 		return nil

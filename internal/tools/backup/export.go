@@ -23,7 +23,7 @@ import (
 )
 
 // Lock makes dir if it is missing, and locks it until the result is closed. It leaves
-// a folder alone that is not empty and holds no export. A bucket has no locks, and needs none: each part is put whole, and names its root.
+// a folder alone that is not empty and holds no export. A bucket has no locks: there, Begin settles on one manifest, and jobs that share it put the same parts.
 func Lock(ctx context.Context, dir string) (io.Closer, error) {
 	if bucket.IsURL(dir) {
 		return io.NopCloser(nil), checkPrefix(ctx, dir)
@@ -57,12 +57,15 @@ func checkPrefix(ctx context.Context, url string) error {
 		return err
 	}
 	entries, err := where.List(ctx, "")
-	if slices.ContainsFunc(entries, func(e bucket.Entry) bool { return e.Name != ReaderFile }) &&
+	if slices.ContainsFunc(entries, func(e bucket.Entry) bool { return e.Name != ReaderFile && e.Name != manifestFile+bucket.BallotsSuffix }) &&
 		!slices.ContainsFunc(entries, func(e bucket.Entry) bool { return e.Name == manifestFile }) {
 		return fmt.Errorf("%s is not empty, and holds no export to go on with", url)
 	}
 	return err
 }
+
+// ErrBegun means that another job has begun an export in the same place meanwhile. Open finds that one.
+var ErrBegun = errors.New("another export has begun there")
 
 // Begin starts an export of the epoch that when names, in a locked folder that holds
 // none. The reader's config that it keeps there gets only config's public fields.
@@ -83,7 +86,7 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 		err = writeFile(ctx, where, ReaderFile, reader)
 	}
 	if err == nil {
-		err = writeFile(ctx, where, manifestFile, codec.Append(nil, &m))
+		err = where.begin(ctx, codec.Append(nil, &m))
 	}
 	if err != nil {
 		return nil, err

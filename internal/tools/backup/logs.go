@@ -1,13 +1,12 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -18,11 +17,13 @@ import (
 
 // A stock is that, as far as the hand-overs in the place lead.
 type stock struct {
+	place   place
 	key     *verify.RegistryKey
 	shelves []*objects.Shelf // of all logs
-	last    []*objects.Shelf // of the last
-	// first is the charter that the last log began with, or nil.
-	first *wire.SignedCharter
+
+	// survey sets these. charter is nil unless newest has one.
+	newest  *objects.Findings
+	charter *wire.Charter
 }
 
 // logsOf returns the numbers of a key's root logs, ascending.
@@ -36,15 +37,15 @@ func logsOf(key *verify.RegistryKey) []uint64 {
 
 // takeStock follows every hand-over in a place. Each later charter has it too, so the loss of its own object hides nothing.
 func takeStock(ctx context.Context, where place, key *verify.RegistryKey) (*stock, error) {
-	s := &stock{key: key}
+	s := &stock{place: where, key: key}
 	begun, ended, err := objects.Logs(ctx, where, key.ID())
 	if err != nil {
 		return nil, err
 	}
 	faults := map[uint64]error{} // by the least number of a log that they are a sign of
 	for _, log := range ended {
-		if first, later, err := objects.Handover(ctx, where, s.key, log); err == nil {
-			s.first, s.key = first, later
+		if _, later, err := objects.Handover(ctx, where, s.key, log); err == nil {
+			s.key = later
 		} else if faults[log+1] = err; !isDamage(err) {
 			return nil, err
 		}
@@ -67,10 +68,7 @@ func takeStock(ctx context.Context, where place, key *verify.RegistryKey) (*stoc
 		}
 	}
 	for _, log := range logsOf(s.key) {
-		s.shelves, s.last = append(s.shelves, shelves[log]...), shelves[log]
-	}
-	if s.first != nil && verify.LogOf(s.first.Epoch) != s.key.Log() {
-		s.first = nil
+		s.shelves = append(s.shelves, shelves[log]...)
 	}
 	return s, nil
 }
@@ -84,59 +82,28 @@ func (s *stock) followCharter(ctx context.Context, shelf *objects.Shelf) error {
 	return err
 }
 
-// reach returns a number that rises for as long as the archives of the last log store epochs or charters.
-func (s *stock) reach(ctx context.Context) (sum uint64, _ error) {
-	for _, shelf := range s.last {
-		chains, err := chainsOf(ctx, shelf)
-		if err != nil {
-			return 0, err
-		}
-		var end uint64
-		for _, c := range chains {
-			end = max(end, c.end)
-		}
-		if sum += end; len(chains) > 0 {
-			if signed, err := shelf.Charter(ctx, s.key); err == nil {
-				sum += signed.Epoch
-			}
-		}
+func (s *stock) query() objects.Query { return objects.Query{Key: s.key, EarlierLogs: true} }
+
+// survey finds out what the stock can bring back.
+func (s *stock) survey(ctx context.Context) (err error) {
+	if s.newest, err = objects.Survey(ctx, s.place, s.query()); err == nil && s.newest.Charter != nil {
+		s.charter, err = s.newest.Charter.Check(s.key)
 	}
-	return sum, nil
+	return err
 }
 
-// A checkedCharter has passed under a stock's key.
-type checkedCharter struct {
-	*wire.Charter
-	signed *wire.SignedCharter
-	key    *verify.RegistryKey // its own
+// In a sound backup, the archives stop within leadTime or leadEpochs of each other, and of the roots that they have stored.
+const leadTime, leadEpochs = 10 * time.Second, 3
+
+// lead returns that in epochs.
+func (s *stock) lead() uint64 {
+	if s.charter == nil || s.charter.EpochInterval <= 0 {
+		return leadEpochs
+	}
+	return max(leadEpochs, uint64(leadTime/s.charter.EpochInterval))
 }
 
-// newestCharter returns that of the last log, or nil. fault is told of each archive's that cannot be read, unless that has no records either.
-func (s *stock) newestCharter(ctx context.Context, fault func(error)) (newest *checkedCharter) {
-	all := []*wire.SignedCharter{s.first}
-	for _, shelf := range s.last {
-		signed, err := shelf.Charter(ctx, s.key)
-		if errors.Is(err, fs.ErrNotExist) {
-			if runs, failure := shelf.Runs(ctx); failure == nil && len(runs) == 0 {
-				continue
-			}
-		}
-		if all = append(all, signed); err != nil {
-			fault(err)
-		}
-	}
-	for _, signed := range all {
-		if signed == nil {
-			continue
-		}
-		c := &checkedCharter{signed: signed}
-		c.Charter, _ = signed.Check(s.key) // It has just passed.
-		c.key, _ = verify.ParseRegistryKey(c.RegistryKey)
-		// These lists only grow, whereas a charter may be newer than its epoch.
-		if newest == nil || cmp.Or(cmp.Compare(len(c.key.Successions()), len(newest.key.Successions())),
-			cmp.Compare(len(c.Revoked), len(newest.Revoked)), cmp.Compare(signed.Epoch, newest.signed.Epoch)) >= 0 {
-			newest = c
-		}
-	}
-	return newest
+// isFarBeyond reports whether an epoch is later than a crash alone explains.
+func (s *stock) isFarBeyond(base, epoch uint64) bool {
+	return s.key.EpochsBetween(base, epoch+1) > s.lead()
 }

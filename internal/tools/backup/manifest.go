@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -73,6 +74,8 @@ type Export struct {
 	place    place // nil stands for the folder Dir
 	// These are nil unless it was replayed from archives' objects.
 	replayed   *replayed
+	stock      *stock
+	findings   *objects.Findings // that have given its epoch
 	ownHistory kept.Prefixes
 }
 
@@ -86,7 +89,7 @@ func (e *Export) files() place {
 // IsArchived reports whether e was replayed from archives' objects.
 func (e *Export) IsArchived() bool { return e.replayed != nil }
 
-// Close deletes what OpenAny has replayed. e may be nil.
+// Close deletes what OpenAny has replayed, unless that was to be kept. e may be nil.
 func (e *Export) Close() error {
 	if e == nil || e.replayed == nil {
 		return nil
@@ -102,7 +105,7 @@ func Open(v *verify.Verifier, dir string) (*Export, error) {
 	}
 	path := where.path(manifestFile)
 	data, err := readFile(where, manifestFile)
-	if errors.Is(err, bucket.ErrSilent) || errors.Is(err, bucket.ErrRefused) {
+	if bucket.MayPass(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%s is not an export: %w", dir, err)

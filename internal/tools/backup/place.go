@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,6 +32,8 @@ type place interface {
 	// create gives a file its name only once fill has succeeded, and its bytes are durable. finish makes the names durable.
 	create(ctx context.Context, name string, fill func(*os.File) error) error
 	finish() error
+	// begin stores the manifest, or returns ErrBegun.
+	begin(ctx context.Context, manifest []byte) error
 }
 
 // placeOf takes a bucket's address and credential from the environment.
@@ -43,7 +46,11 @@ func placeOf(name string) (place, error) {
 		return nil, err
 	}
 	store, err := bucket.NewS3(where, nil)
-	return prefix{store}, err
+	if err != nil {
+		return nil, err
+	}
+	store.WaitOutOutages(func(err error) { slog.Warn("waiting for the bucket", "err", err) })
+	return prefix{store}, nil
 }
 
 func readFile(p place, name string) ([]byte, error) {
@@ -96,6 +103,11 @@ func (f folder) create(_ context.Context, name string, fill func(*os.File) error
 
 func (f folder) finish() error { return durable.SyncDir(durable.UserFiles, f.String()) }
 
+// begin rests on the folder's lock.
+func (f folder) begin(ctx context.Context, manifest []byte) error {
+	return writeFile(ctx, f, manifestFile, manifest)
+}
+
 // A prefix of a bucket passes each file through a temporary one.
 type prefix struct{ *bucket.S3 }
 
@@ -142,6 +154,14 @@ func (p prefix) create(ctx context.Context, name string, fill func(*os.File) err
 }
 
 func (prefix) finish() error { return nil }
+
+func (p prefix) begin(ctx context.Context, manifest []byte) error {
+	stored, err := bucket.Settle(ctx, p, manifestFile, manifest, maxSmallFileBytes)
+	if err == nil && !bytes.Equal(stored, manifest) {
+		return ErrBegun
+	}
+	return err
+}
 
 // idle is Export.Idle for a bucket.
 func (p prefix) idle(ctx context.Context) (time.Duration, error) {

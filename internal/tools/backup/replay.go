@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
@@ -31,53 +31,78 @@ const (
 	// segmentsAhead hides a bucket's round trips.
 	segmentsAhead = 8
 	batchBytes    = 4 << 20
-	memTableBytes = 64 << 20
 )
 
 // A replay takes one run to an epoch.
 type replay struct {
-	*chain
+	*objects.Run
 	signed *verify.SignedRoot
 	shards objects.Table // those that are wanted of it
 	lists  map[uint32]*volume.List
 	// Its records lie in db, with a prefix before each key.
 	db     *pebble.DB
 	prefix []byte
+	// applied is how far it has come. unsaved has the shards whose lists have changed since the last bookmark.
+	applied     mark
+	unsaved     map[uint32]bool
+	bookmarkDue time.Time
 }
 
 // replayed is an epoch's records, all of which have been checked.
 type replayed struct {
-	dir   string
-	db    *pebble.DB
+	*scratch
 	from  map[uint32]*replay
 	parts map[uint32]Part
 	pages map[uint32][]wire.PageInfo
 }
 
-func (r *replayed) close() error { return errors.Join(r.db.Close(), os.RemoveAll(r.dir)) }
+var errWrongRecords = errors.New("the replayed records are not the sealed ones")
 
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(string, ...any) {}
-
-// replay reports whether the chains have all of an epoch, which e is then an export of.
-func (e *Export) replay(ctx context.Context, chains []*chain, epoch uint64, how Archived) (whole bool, err error) {
-	replays, err := e.cover(ctx, chains, epoch)
-	if replays == nil {
-		return false, err
-	}
-	done := &replayed{from: map[uint32]*replay{}, parts: map[uint32]Part{}, pages: map[uint32][]wire.PageInfo{}}
-	if done.dir, err = os.MkdirTemp(how.Scratch, "shardroot-replay-"); err != nil {
-		return false, err
-	}
-	if done.db, err = pebble.Open(done.dir, &pebble.Options{DisableWAL: true, MemTableSize: memTableBytes, Logger: quiet{pebble.DefaultLogger}}); err != nil {
-		return false, errors.Join(err, os.RemoveAll(done.dir))
-	}
-	defer func() {
-		if !whole {
-			_ = done.close() // It is only scratch.
+// replay makes e an export of the newest records that a survey has found.
+func (e *Export) replay(ctx context.Context, f *objects.Findings, how Archived) error {
+	epoch := f.RecordsEnd - 1
+	var replays []*replay
+	for _, source := range f.Sources {
+		r := &replay{Run: source.Run}
+		if err := r.open(ctx, e.verifier.Key(), epoch, source.Keys); err != nil {
+			return r.blame(epoch, err)
 		}
-	}()
+		replays = append(replays, r)
+	}
+	for {
+		s, err := openScratch(how.Scratch, f)
+		if err != nil {
+			return err
+		} else if err = e.replayInto(ctx, s, replays, epoch, how); err == nil {
+			return nil
+		}
+		// If the records are wrong, what an earlier replay has left may be at fault, and not the objects.
+		wrong := errors.Is(err, errWrongRecords)
+		s.kept = s.kept && !wrong
+		if closing := s.close(); closing != nil || !s.resumed || !wrong {
+			return errors.Join(err, closing)
+		}
+	}
+}
+
+// open reads the root of an epoch, and its shards with some keys.
+func (r *replay) open(ctx context.Context, key *verify.RegistryKey, epoch uint64, keys wire.KeyRange) error {
+	epochs, err := r.Epochs(ctx, epoch)
+	if err == nil {
+		r.shards, err = epochs[0].Table()
+	}
+	if err == nil {
+		r.signed, err = key.CheckSignedRoot(epochs[0].SignedRoot)
+	}
+	if err == nil && r.signed.Epoch != epoch {
+		err = damaged(fmt.Errorf("run %s has another epoch's root for epoch %d", r.Name(), epoch))
+	}
+	r.shards = slices.DeleteFunc(slices.Clone(r.shards), func(s objects.Shard) bool { return !keys.Overlaps(s.Lo, s.Hi) })
+	return err
+}
+
+func (e *Export) replayInto(ctx context.Context, s *scratch, replays []*replay, epoch uint64, how Archived) error {
+	done := &replayed{scratch: s, from: map[uint32]*replay{}, parts: map[uint32]Part{}, pages: map[uint32][]wire.PageInfo{}}
 	var mu sync.Mutex
 	var shards []verify.Shard
 	var passed, total int
@@ -96,7 +121,7 @@ func (e *Export) replay(ctx context.Context, chains []*chain, epoch uint64, how 
 			how.Replayed(passed, total)
 		})
 	}); err != nil {
-		return false, err
+		return err
 	}
 	claims := map[uint32]commitment.Claim{}
 	if err := inParallel(ctx, shards, silent, func(_ context.Context, shard verify.Shard) error {
@@ -106,30 +131,35 @@ func (e *Export) replay(ctx context.Context, chains []*chain, epoch uint64, how 
 		defer mu.Unlock()
 		done.pages[shard.Number] = pages
 		done.parts[shard.Number], claims[shard.Number] = part, commitment.Claim{Shard: shard.Number, Lo: shard.Lo, Hi: shard.Hi, Data: data}
+		if isDamage(err) {
+			err = fmt.Errorf("%w: %w", errWrongRecords, err)
+		}
 		return r.blame(r.First(), err)
 	}); err != nil {
-		return false, err
+		return err
 	}
 	var inOrder []commitment.Claim
 	for _, shard := range shards {
 		inOrder = append(inOrder, claims[shard.Number])
 	}
 	if err := commitment.CheckSum(params, replays[0].signed.Root, inOrder); err != nil {
-		return false, damaged(fmt.Errorf("the objects do not give the root of epoch %d: %w", epoch, err))
+		return damaged(fmt.Errorf("the objects do not give the root of epoch %d: %w", epoch, err))
 	}
 	e.Signed, e.Shards, e.replayed = replays[0].signed, shards, done
-	return true, nil
+	return nil
 }
 
 func (r *replay) run(ctx context.Context, shape scheme.Shape, last uint64, passed func(epochs int)) error {
 	if err := r.List(ctx); err != nil {
 		return err
+	} else if err := r.resume(shape); err != nil {
+		return err
 	}
-	r.lists = map[uint32]*volume.List{}
+	passed(int(r.applied.epoch - r.First()))
 	batch, starts := r.db.NewBatch(), r.Starts(last)
 	defer batch.Close()
 	ahead := map[uint64]func() ([]objects.Epoch, error){}
-	for next := r.First(); next <= last; {
+	for next := r.applied.epoch; next <= last; {
 		for ; len(starts) > 0 && len(ahead) < segmentsAhead; starts = starts[1:] {
 			if start := starts[0]; start >= next {
 				get := sync.OnceValues(func() ([]objects.Epoch, error) { return r.Epochs(ctx, start) })
@@ -146,14 +176,15 @@ func (r *replay) run(ctx context.Context, shape scheme.Shape, last uint64, passe
 			if err = r.apply(ctx, shape, &epochs[i], batch); err == nil {
 				delete(ahead, next)
 				next++
+				r.applied = mark{epoch: next}
 				passed(1)
 			}
 		}
 		if err != nil {
-			return r.blame(next, err)
+			return errors.Join(r.blame(next, err), r.bookmark(batch))
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return r.bookmark(batch)
 }
 
 func (r *replay) bounds(lo, hi []byte) (lower, upper []byte) {
@@ -173,10 +204,11 @@ func (r *replay) apply(ctx context.Context, shape scheme.Shape, e *objects.Epoch
 		byNumber[table[i].Number] = &table[i]
 	}
 	var key []byte
-	for i := 0; i < len(e.Changes) && err == nil; i++ {
+	for i := r.applied.changes; i < len(e.Changes) && err == nil; i++ {
 		c := &e.Changes[i]
 		s := byNumber[c.Shard]
-		if err := r.applyPages(ctx, shape, e, c, s); err != nil {
+		var list *volume.List
+		if list, err = r.listAfter(ctx, shape, e, c, s); err != nil {
 			return err
 		}
 		if lower, upper := r.bounds(s.Lo, s.Hi); c.Whole {
@@ -195,24 +227,30 @@ func (r *replay) apply(ctx context.Context, shape scheme.Shape, e *objects.Epoch
 			}
 			return failed == nil
 		})
-		err = errors.Join(err, failed)
+		if err = errors.Join(err, failed); err != nil {
+			return err
+		}
+		if r.lists[c.Shard], r.unsaved[c.Shard], r.applied.changes = list, true, i+1; time.Now().After(r.bookmarkDue) {
+			err = r.bookmark(batch)
+		}
 	}
 	return err
 }
 
-func (r *replay) applyPages(ctx context.Context, shape scheme.Shape, e *objects.Epoch, c *objects.Change, s *objects.Shard) error {
+// listAfter returns a shard's pages after a change.
+func (r *replay) listAfter(ctx context.Context, shape scheme.Shape, e *objects.Epoch, c *objects.Change, s *objects.Shard) (*volume.List, error) {
 	pages, err := r.Pages(ctx, e, c)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	older := r.lists[c.Shard]
 	if s == nil || older == nil && !pages.Whole {
-		return damaged(fmt.Errorf("in run %s, epoch %d changes shard %d, which it does not have", r.Name(), e.Number, c.Shard))
+		return nil, damaged(fmt.Errorf("in run %s, epoch %d changes shard %d, which it does not have", r.Name(), e.Number, c.Shard))
 	} else if pages.Whole {
 		older = &volume.List{Shard: c.Shard}
 	}
-	r.lists[c.Shard], err = older.With(shape, &wire.SealedShard{ShardState: wire.ShardState{Shard: s.Number, Lo: s.Lo, Hi: s.Hi}}, pages.Pages)
-	return damaged(err)
+	list, err := older.With(shape, &wire.SealedShard{ShardState: wire.ShardState{Shard: s.Number, Lo: s.Lo, Hi: s.Hi}}, pages.Pages)
+	return list, damaged(err)
 }
 
 // each lends yield the records in a range.
