@@ -30,6 +30,7 @@ const lullBytes = 1 << 20
 
 // A light node stores its sealed cuts once in gatherBeats, unless they take gatherBytes. A commit of a
 // few writes costs what one of hundreds does, and the WAL has them meanwhile (journal/quiet-nodes.md).
+// Archives are given only what is stored, so no node gathers while there are any.
 const gatherBeats, gatherBytes = 4, 256 << 10
 
 type retired struct {
@@ -199,7 +200,7 @@ func (c *Committer) Start() {
 
 // gathers reports whether the queue is to wait for more. Nodes take different beats, since they may share a disk.
 func (c *Committer) gathers() bool {
-	if c.light == nil || !c.light() || c.bytes >= gatherBytes || c.halfBytes > 0 || c.awaited > 0 {
+	if c.light == nil || !c.light() || c.session.Archived() || c.bytes >= gatherBytes || c.halfBytes > 0 || c.awaited > 0 {
 		return false
 	}
 	turn := func(epoch uint64) uint64 {

@@ -34,7 +34,7 @@ type Session struct {
 	beat               uint64
 	judgedLag          atomic.Uint64
 	interims           wire.Interims
-	interim            bool
+	interim, archived  bool
 	histories          wire.Histories
 	revoked            pki.Revocations
 
@@ -87,6 +87,9 @@ func (s *Session) Epoch() uint64 { return s.epoch }
 
 // WindowStart returns the oldest epoch of the proof window.
 func (s *Session) WindowStart() uint64 { return s.windowStart }
+
+// Archived reports whether the registry has archives.
+func (s *Session) Archived() bool { return s.archived }
 
 // Interims returns which of the recent seals were interim ones.
 func (s *Session) Interims() wire.Interims { return s.interims }
@@ -172,6 +175,7 @@ func (s *Session) Notice(from wire.Peer, m *wire.Notice) (taken bool) {
 	}
 	s.informed, s.late, s.noticeAt, s.interim = true, false, s.env.Now(), m.Interim
 	s.judgedLag.Store(m.JudgedLag)
+	s.archived = m.Archives
 	s.epoch, s.beat, s.interims, s.windowStart = m.Epoch, m.Beat, m.Interims, m.WindowStart(&s.settings)
 	s.link.Notice(from, m, s.noticeAt)
 	if s.keeper != nil {
