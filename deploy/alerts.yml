@@ -172,6 +172,13 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "An archive is {{ $value | humanizeDuration }} behind. Past the hold it will have a gap."}
+      - alert: ShardrootHoldRefusesPuts
+        expr: >-
+          max by (archive) (shardroot_archives_holding and on (instance) shardroot_cluster_status_age_seconds < 30)
+          and on () sum(rate(shardroot_http_writes_total{reason=~"disk_full|memory_full"}[1m])) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Nodes have no room for puts, and keep epochs for {{ $labels.archive }}. Let it catch up, or give the epochs up with 'shardroot retain --hold 0'."}
       - alert: ShardrootArchiveGap
         expr: max(shardroot_archives_gaps and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
         for: 2m

@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/hold"
 	"github.com/shardroot/shardroot/internal/node/shards"
-	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // This file gathers what the node's parts have to tell the sealers once an epoch.
@@ -39,7 +37,7 @@ func (n *Node) reportHealth() {
 	r := n.session.Report()
 	r.HasHealth, r.Stuck, r.Loads = true, n.room.Unfit() || n.peers.Stutters(), nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
-	r.Room, r.MemoryRoom, r.Hold = n.room.DiskLeft(), n.room.MemoryLeft(), n.hold.Report(n.surveyHold())
+	r.Room, r.MemoryRoom, r.Hold = n.room.DiskLeft(), n.room.MemoryLeft(), n.room.HoldCost()
 	reads := n.heat.TakeEpoch()
 	r.Gaps = n.recovery.Gaps()
 	n.lags.Report()
@@ -62,22 +60,4 @@ func (n *Node) reportHealth() {
 			})
 		}
 	}
-}
-
-// surveyHold returns what the hold's meter needs of the other parts, or nil if no epochs are held for archives.
-func (n *Node) surveyHold() *hold.Survey {
-	held := wire.Epochs{First: n.session.WindowStart(), End: n.session.Interims().Back(n.session.Epoch(), n.config.Settings.WindowEpochs)}
-	if held.First >= held.End {
-		return nil
-	}
-	survey := &hold.Survey{Epochs: held, Pins: n.recovery.Pins(), FreeBytes: n.room.FreeBytes(), Margins: n.room.Margins()}
-	survey.OutgrownBytes, survey.Deleting = n.room.OutgrownBytes(), n.upkeep.Dropping()
-	for _, s := range n.shards.All() {
-		survey.Deleting = survey.Deleting || n.recovery.Gone(s.Copy)
-		past := store.Past{Shard: s.Shard(), FromEpoch: held.First, ToEpoch: held.End}
-		past.PinnedSeqs, past.PinnedEpochs = n.recovery.AgePins(s.Copy)
-		leftover := s.Listed() && (!s.Follows() || s.State().Absorbed())
-		survey.Shards = append(survey.Shards, hold.Shard{Past: past, Leftover: leftover, MemoryBytes: n.room.Weight(s)})
-	}
-	return survey
 }

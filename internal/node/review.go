@@ -92,7 +92,7 @@ func (n *Node) review() {
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.queue.Delay()
 	status.ReadsFailingFor, status.FoldersAside = n.disk.FailingFor(), n.disk.FoldersAside()
-	status.ShortOfMemory = n.memory.Short() || n.room.OutgrownBytes() > 0
+	status.ShortOfMemory = n.memory.Short() || n.room.OutgrownBytes() > 0 || n.room.HoldFillsMemory()
 	if n.allowance.Full() {
 		status.WriteLimit = n.allowance.Speed.PerSecond()
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/shardroot/shardroot/internal/node/complaints"
 	"github.com/shardroot/shardroot/internal/node/cores"
 	"github.com/shardroot/shardroot/internal/node/heat"
-	"github.com/shardroot/shardroot/internal/node/hold"
 	"github.com/shardroot/shardroot/internal/node/ids"
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/lagging"
@@ -122,7 +121,6 @@ func (n *Node) connectReports() {
 	})
 	n.timeline = timeline.New(n.env, n.shards)
 	n.lags = lagging.NewMeter(n.env, n.session, n.shards, n.peers, n.recovery.PinTooLarge)
-	n.hold = hold.NewMeter(n.env, n.store, n.reads.EpochFileBytes)
 }
 
 func (n *Node) newCopy(number uint32) *recovery.Copy {

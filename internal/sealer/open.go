@@ -171,7 +171,7 @@ func (s *Sealer) wireLeading(key *verify.RegistryKey, fs vfs.FS, dir string) {
 	s.cadence = cadence.New(&s.Settings)
 	s.failover = failover.New(&s.Settings, s.health, s.env.Log())
 	s.archiving = archiving.New(s.env, archiving.Config{
-		Self: s.Self, Settings: s.Settings, FS: fs, Dir: dir, Copies: s.health, Amend: s.Amend, Leader: s.Leader, Ask: s.Ask,
+		Self: s.Self, Settings: s.Settings, FS: fs, Dir: dir, Amend: s.Amend, Leader: s.Leader, Ask: s.Ask,
 		Signer: s.signer, OpeningKey: s.OpeningKey,
 		TableBytes: func(state *ledger.State) int64 { return s.chronicler.Tables().HeldBytes(state) },
 	})

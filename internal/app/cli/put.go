@@ -236,6 +236,7 @@ func (a *app) sendAndConfirm(ctx context.Context, save string, h change) error {
 	if waits.end(); err != nil {
 		return err
 	}
+	result.Detail = cmp.Or(explainLack(ctx, c, result.Reason), result.Detail)
 	object, remark := outcomeOf(result), ""
 	var failure error
 	switch result.Outcome {

@@ -69,7 +69,7 @@ func statusCommand(a *app) *cobra.Command {
 			return a.print(object, "epoch    %d%s\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s%s",
 				status.Epoch, root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
 				describeProcesses(status.Nodes), describeRecords(status), describeShards(status),
-				describeClosedPorts(status.Nodes)+describeRisks(status.AtRisk)+a.describeDown(status.Down)+describePins(status.Pins)+describeArchives(status.Archives)+a.describeTrust(status))
+				describeClosedPorts(status.Nodes)+describeRisks(status.AtRisk)+a.describeDown(status.Down)+describePins(status.Pins)+describeArchives(status.Archives)+describeHold(status.Archives)+a.describeTrust(status))
 		},
 	}
 }

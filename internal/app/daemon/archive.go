@@ -152,11 +152,17 @@ func archiveMetrics(a *archivist.Archive) []api.Metric {
 // archivesMetrics returns a sealer's view of all the archives. state is nil while it has none.
 func archivesMetrics(state *ledger.State) []api.Metric {
 	var lag, backupAge time.Duration
+	var holding []api.Metric
 	var count, down, gaps, damaged, full, thin, bare, held, failing float64
 	if state != nil {
 		d := state.Directory()
-		described := api.DescribeArchives(d)
+		described := api.DescribeArchives(d, state.WindowEpochs)
 		for _, a := range described.Archives {
+			if a.HoldsWindow {
+				holding = append(holding, api.Metric{
+					Name: "archives_holding", Help: "Each archive for which the window is lengthened.", Labels: map[string]string{"archive": a.Name}, Value: 1,
+				})
+			}
 			lag = max(lag, time.Duration(state.BeatsSince(d.Epoch-min(d.Epoch, a.LagEpochs)))*d.EpochInterval)
 			count, down, gaps = count+1, down+oneIf(!a.Up), gaps+float64(len(a.Gaps))
 			damaged, full = damaged+float64(a.DamagedVolumes), full+oneIf(a.DiskFull || a.OverBudget)
@@ -183,5 +189,5 @@ func archivesMetrics(state *ledger.State) []api.Metric {
 	for i := 0; i < len(all) && state == nil; i++ {
 		all[i].Value = math.NaN()
 	}
-	return all
+	return append(all, holding...)
 }

@@ -1,5 +1,7 @@
 package httpwire
 
+import "strings"
+
 // Archiving is the part of a Status that is about them. It rests on their own reports, which are a few epochs old.
 type Archiving struct {
 	Archives []Archive `json:"archives"`
@@ -15,12 +17,22 @@ type Archive struct {
 	Up             bool       `json:"up"`
 	Epochs         []EpochRun `json:"epochs"`
 	LagEpochs      uint64     `json:"lag_epochs"`
-	Gaps           []EpochRun `json:"gaps"` // epochs that it should have, and that have left the window
+	HoldsWindow    bool       `json:"holds_window"` // the nodes keep epochs beyond the window for it
+	Gaps           []EpochRun `json:"gaps"`         // epochs that it should have, and that have left the window
 	Bytes          int64      `json:"bytes"`
 	DamagedVolumes int        `json:"damaged_volumes"`
 	DiskFull       bool       `json:"disk_full"`
 	OverBudget     bool       `json:"over_budget"` // the disk budget cuts the retention short
 	Backup         Backup     `json:"backup"`
+}
+
+// AdviceOnHold says what an operator can do about the archives that hold the window. It is empty if there are none.
+func AdviceOnHold(archives []string) string {
+	if len(archives) == 0 {
+		return ""
+	}
+	return "the nodes keep epochs for " + strings.Join(archives, " and ") + ", and refuse puts if those use up their room. " +
+		"Let it catch up, or give the epochs up with 'shardroot retain --hold 0'"
 }
 
 // A Backup says how far an archive's objects can bring its keys back.

@@ -276,7 +276,7 @@ type ArchiveChange struct {
 	// Report is that of the archive From.
 	Report *ArchiveReport
 	From   Peer
-	// Release brings the window back to its usual length, because a node or sealer is short of room.
+	// Release brings the window back to its usual length, because others have the held epochs, or the sealers have no room.
 	Release bool
 	// Shown, unless zero, is the epoch of a statement that the former lessor From has stored.
 	Shown uint64

@@ -2,21 +2,18 @@ package wire
 
 import "github.com/shardroot/shardroot/internal/format/codec"
 
-// A HoldCost is what one machine has measured of the epochs that are held for archives. It has no opinion in it:
-// only the leading sealer decides whether the hold ends (R18). A node sends it in its Report, and a sealer by itself.
+// A HoldCost is a machine's word on the epochs that are held for archives (R18). A sealer sends one after each seal.
+// A node has one in its Report only while it is nearly out of room, and gives no figures.
 type HoldCost struct {
-	// Epochs are those that were held when it was measured.
+	// Epochs are those that were held when it was made.
 	Epochs Epochs
 	// DiskBytes is the room that the disk would gain without them, and FreeBytes what it has now.
 	DiskBytes, FreeBytes int64
-	// Margins has one figure for each limit at which the machine refuses some work: the room that is left until
-	// then. If it is refusing that work now, the figure is negative, and says how much room would end the refusals.
+	// Margins repeats FreeBytes. It is empty if the file system cannot say.
 	Margins []int64
-	// MemoryBytes is the memory that the epochs take, of which the machine can spare MostMemoryBytes.
-	MemoryBytes, MostMemoryBytes int64
-	// OutgrownBytes is by how much the node's shards pass the memory that it has for shards, or zero.
-	OutgrownBytes int64
-	Leftovers     []Leftover
+	// Only nodes of earlier releases give the rest, and nothing reads it.
+	MemoryBytes, MostMemoryBytes, OutgrownBytes int64
+	Leftovers                                   []Leftover
 }
 
 // Walk implements codec.Walker.
@@ -31,8 +28,7 @@ func (h *HoldCost) Walk(c *codec.C) {
 
 // A Leftover is a shard that a node keeps only for past epochs, since it has moved away or was absorbed by a merge.
 type Leftover struct {
-	Shard uint32
-	// DiskBytes is what deleting it would add to HoldCost.DiskBytes, and MemoryBytes is as in Load.
+	Shard                  uint32
 	DiskBytes, MemoryBytes int64
 }
 
@@ -41,4 +37,19 @@ func (l *Leftover) Walk(c *codec.C) {
 	codec.Uint(c, &l.Shard)
 	codec.Int(c, &l.DiskBytes)
 	codec.Int(c, &l.MemoryBytes)
+}
+
+// beatsBehind returns for how many regular seals a has had to store the epoch next.
+func (d *Archives) beatsBehind(a *ArchiveInfo, next uint64) uint64 {
+	return d.Epoch + 1 - min(next+a.HoldInterims, d.Epoch+1)
+}
+
+// IsPastHold reports whether a is so far behind that a window of windowEpochs is no longer held for it.
+func (d *Archives) IsPastHold(a *ArchiveInfo, windowEpochs uint64) bool {
+	return d.beatsBehind(a, max(a.Next, a.Reached)) > windowEpochs+uint64(d.Retention.Hold/max(1, d.EpochInterval))
+}
+
+// HoldsWindow reports whether such a window is longer than usual for a's sake.
+func (d *Archives) HoldsWindow(a *ArchiveInfo, windowEpochs uint64) bool {
+	return d.beatsBehind(a, a.Next) > windowEpochs && !d.IsPastHold(a, windowEpochs)
 }

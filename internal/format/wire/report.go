@@ -58,7 +58,7 @@ type Report struct {
 	Room      int64 // the bytes it can store before it is short of disk; -1 if it is short of that or memory, 0 if not known
 	// MemoryRoom is the same for the sum of its shards' Load.MemoryBytes.
 	MemoryRoom int64
-	// Hold is nil unless epochs are held for archives.
+	// Hold is nil unless epochs are held for archives, and the node is nearly out of room.
 	Hold    *HoldCost
 	Pace    *Pace    // nil after an interim seal
 	Unready []uint32 // the shards it follows whose cut at Epoch it does not hold, or has not checked

@@ -27,8 +27,8 @@ func NewArchive(p Process, prover Prover, replies *memory.Claim) *Server {
 	return s
 }
 
-// DescribeArchives returns what a Status says of the archives.
-func DescribeArchives(d *wire.Archives) httpwire.Archiving {
+// DescribeArchives returns what a Status says of the archives, in a registry with a window of windowEpochs.
+func DescribeArchives(d *wire.Archives, windowEpochs uint64) httpwire.Archiving {
 	runs := func(set wire.EpochSet) []httpwire.EpochRun {
 		all := []httpwire.EpochRun{}
 		for _, e := range set {
@@ -45,7 +45,8 @@ func DescribeArchives(d *wire.Archives) httpwire.Archiving {
 		}
 		out.Archives = append(out.Archives, httpwire.Archive{
 			Node: httpwire.NodeOf(a.PeerInfo), Lo: a.Keys.Lo, Hi: a.Keys.Hi, Up: d.Up(a), Epochs: runs(a.Complete()), LagEpochs: d.Lag(a),
-			Gaps: runs(d.Gaps(a)), Bytes: a.Bytes, DamagedVolumes: int(a.DamagedVolumes), DiskFull: a.Full, OverBudget: a.OverBudget, Backup: backup,
+			HoldsWindow: d.HoldsWindow(a, windowEpochs),
+			Gaps:        runs(d.Gaps(a)), Bytes: a.Bytes, DamagedVolumes: int(a.DamagedVolumes), DiskFull: a.Full, OverBudget: a.OverBudget, Backup: backup,
 		})
 	}
 	for _, piece := range d.Pieces(wire.KeyRange{}) {

@@ -74,7 +74,7 @@ func (s *Server) status(x *exchange) error {
 		return err
 	}
 	reply := summarize(status, m, x.q.Detail)
-	reply.Archiving = DescribeArchives(archives)
+	reply.Archiving = DescribeArchives(archives, s.cfg.Reads.WindowEpochs())
 	now := s.cfg.Reads.RegistryTime()
 	if now.IsZero() {
 		now = time.Now()

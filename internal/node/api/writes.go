@@ -167,6 +167,8 @@ func (s *Server) writeOne(x *exchange) error {
 		body := httpwire.WriteJSON{Outcome: r.Outcome.String(), Reason: r.Reason.String(), Epoch: r.Epoch, ID: httpwire.FormatID(w.ID)}
 		if r.Reason == wire.Forbidden {
 			body.Message = p.id.WhyForbidden(p.id.MayWrite(&w))
+		} else if r.Reason == wire.DiskFull || r.Reason == wire.MemoryFull {
+			body.Message = httpwire.AdviceOnHold(s.cfg.Reads.HeldFor())
 		}
 		return x.sendJSON(status, body)
 	}

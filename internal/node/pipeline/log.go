@@ -13,7 +13,6 @@ import (
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/wal"
-	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -70,9 +69,9 @@ type Log struct {
 	// waitingSince is the since of the running append, and longestWait the most that
 	// one has taken from then in this epoch. lastWait is the result of the last Committer.EndEpoch.
 	waitingSince, longestWait, lastWait time.Duration
-	// full says that the last append gave wal.ErrFull, and outOfRoom that the disk itself was the reason.
-	full, outOfRoom bool
-	bytes           int64 // since the last checkpoint
+	// full says that the last append gave wal.ErrFull.
+	full  bool
+	bytes int64 // since the last checkpoint
 	// lost is set from when the disk is found to lack earlier records until a checkpoint repeats them.
 	lost bool
 	// unsettled says that the batches which were replayed are not durable before the first append.
@@ -141,9 +140,6 @@ func (l *Log) Excuse(pause time.Duration) { l.waitingSince = min(l.waitingSince+
 // Full reports whether the last append found no room or no descriptor. Its records wait, and are tried again.
 func (l *Log) Full() bool { return l.full }
 
-// OutOfRoom reports whether the disk itself was the reason.
-func (l *Log) OutOfRoom() bool { return l.outOfRoom }
-
 // Settled reports whether the batches that were replayed are durable. Nothing may be attested before.
 func (l *Log) Settled() bool { return !l.unsettled }
 
@@ -183,7 +179,7 @@ func (l *Log) Start() {
 			l.lost = true
 			l.host.Noticed(err)
 		}
-		if l.full, l.outOfRoom = errors.Is(err, wal.ErrFull), durable.IsFull(err); l.full {
+		if l.full = errors.Is(err, wal.ErrFull); l.full {
 			l.next = appendJob{
 				since: l.env.Now(), records: append(job.records, l.next.records...), batches: append(job.batches, l.next.batches...),
 				checkpoint: job.checkpoint || l.next.checkpoint,

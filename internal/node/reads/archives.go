@@ -65,6 +65,23 @@ func (s *Service) Archives() (*wire.Archives, error) {
 	return s.archivesFor(s.view.Load().epoch)
 }
 
+// WindowEpochs returns the usual length of the window.
+func (s *Service) WindowEpochs() uint64 { return s.cfg.Settings.WindowEpochs }
+
+// HeldFor names the archives for which the window is held open, as far as this node can tell. Any number of refusals may ask.
+func (s *Service) HeldFor() (names []string) {
+	if f := s.archives.current.Load(); f == nil || s.cfg.Now().Sub(f.at) > archivesGap*time.Duration(s.nodeCount()) {
+		_, _ = s.Archives() // An older list will do.
+	}
+	f := s.archives.current.Load()
+	for i := 0; f != nil && s.view.Load().archived && i < len(f.All); i++ {
+		if f.HoldsWindow(&f.All[i], s.WindowEpochs()) {
+			names = append(names, f.All[i].ID.String())
+		}
+	}
+	return names
+}
+
 // archivesFor returns a list that is new enough to say who has an epoch, or else the newest that can be had.
 func (s *Service) archivesFor(epoch uint64) (*wire.Archives, error) {
 	v, l := s.view.Load(), &s.archives

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -97,10 +96,8 @@ type past struct {
 	// recalled has the WAL's epochs, until they are known to be in files.
 	recalled map[uint64]*epochRecord
 	// runs has the file of each epoch that shares one, and is nil until the folder is listed. An epoch's own file goes before that.
-	runs map[uint64]pastName
-	// epochBytes has the room that each file of epochs takes, once this process has written or read it.
-	epochBytes map[pastName]int64
-	keptEpoch  uint64 // the newest as of the last KeepPast
+	runs      map[uint64]pastName
+	keptEpoch uint64 // the newest as of the last KeepPast
 
 	// The rest belongs to KeepPast. files has every file of the folder, and how much of it
 	// is known to be right: so many hashes or headers, or 1 for an epoch. Or it has doubtedFile.
@@ -114,7 +111,7 @@ type past struct {
 func newPast() *past {
 	return &past{
 		line: line.New(pastTurns), unfinished: true, due: make(chan struct{}, 1),
-		doubted: map[pastName]bool{}, fetched: map[uint64]*epochRecord{}, epochBytes: map[pastName]int64{},
+		doubted: map[pastName]bool{}, fetched: map[uint64]*epochRecord{},
 	}
 }
 
@@ -182,7 +179,7 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 		if name.level == epochLevel && !v.provesAny(name) || name.level != epochLevel && !tiles.has(name) {
 			if e := s.cfg.FS.Remove(s.pastPath(name)); e == nil || errors.Is(e, fs.ErrNotExist) {
 				delete(p.files, name)
-				p.noteFile(name, 0)
+				p.forgetFile(name)
 			} else {
 				err = e
 			}
@@ -287,35 +284,18 @@ func (s *Service) writePast(name pastName, data []byte, right int) error {
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		s.past.files[name] = right
-		s.past.noteFile(name, len(data))
 	}
 	return err
 }
 
-// noteFile takes the length of a file, which is zero once it is gone.
-func (p *past) noteFile(name pastName, length int) {
+// forgetFile is told of a file that is gone.
+func (p *past) forgetFile(name pastName) {
 	if name.level != epochLevel {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.epochBytes[name] = durable.RoomFor(int64(length)); length == 0 {
-		delete(p.epochBytes, name)
-		maps.DeleteFunc(p.runs, func(_ uint64, run pastName) bool { return run == name })
-	}
-}
-
-// EpochFileBytes returns the room that is taken by the files of some epochs, leaving out the pinned ones.
-func (s *Service) EpochFileBytes(epochs wire.Epochs) (sizeBytes int64) {
-	p, pins := s.past, s.view.Load().pins
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for name, fileBytes := range p.epochBytes {
-		if epochs.Has(name.number+name.more) && !slices.ContainsFunc(pins, name.has) {
-			sizeBytes += fileBytes
-		}
-	}
-	return sizeBytes
+	maps.DeleteFunc(p.runs, func(_ uint64, run pastName) bool { return run == name })
 }
 
 // doubt tells KeepPast that a reader has missed a file, or found it wrong.

@@ -140,7 +140,6 @@ func (s *Service) readFrames(epoch uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.past.noteFile(name, len(data))
 	for range 2 * (epoch - name.number) {
 		size, ok := frame.Size(data)
 		if !ok || size > int64(len(data)) {

@@ -34,10 +34,11 @@ const (
 type disk struct {
 	short, full bool
 	clogged     bool  // the store's compactions wait for failed reads to pass, and its memory is used up
-	freeBytes   int64 // beyond the store's reserve
-	spareBytes  int64 // beyond that, and what is accepted and not yet stored
-	measuring   bool
-	measureAt   time.Duration
+	spareBytes  int64 // beyond the store's reserve, and what is accepted and not yet stored
+	// heldEditBytes is the memory that the store's list of the held epochs' edits takes.
+	heldEditBytes int64
+	measuring     bool
+	measureAt     time.Duration
 }
 
 // Measure notices a disk that is filling up, and one that has room again.
@@ -49,9 +50,9 @@ func (r *Room) Measure() {
 	s.measuring, s.measureAt = true, now+peers.PulseInterval
 	// What is accepted and not yet stored will take room in both logs.
 	free, owedBytes := int64(math.MaxInt64), 2*(r.allowance.HeldBytes+r.commits.Bytes())
-	clogged := false
+	clogged, held, heldEditBytes := false, r.held(), int64(0)
 	r.env.Go(machine.Urgent, func() {
-		clogged = r.store.Clogged()
+		clogged, heldEditBytes = r.store.Clogged(), r.store.EditBytesIn(held)
 		// A file system that cannot say is full when a write says so.
 		// The store's folder may be on another one than the WAL.
 		for _, dir := range []string{r.dir, r.storeDir} {
@@ -69,23 +70,11 @@ func (r *Room) Measure() {
 			s.measureAt = now + ampleInterval
 		}
 		s.measuring, s.short, s.full, s.clogged = false, short, full, clogged
-		s.freeBytes, s.spareBytes = free, free-owedBytes
-	})
-}
-
-// Margins returns wire.HoldCost.Margins.
-func (r *Room) Margins() []int64 {
-	s := &r.disk
-	margin := func(below bool, limitBytes int64) int64 {
-		if below {
-			return min(-1, s.spareBytes-limitBytes-fullBytes)
+		filled := r.HoldFillsMemory()
+		if s.spareBytes, s.heldEditBytes = free-owedBytes, heldEditBytes; !filled && r.HoldFillsMemory() {
+			r.env.Log().Warn("the epochs that are held for an archive fill this node's memory, so it is short of room; see 'shardroot status'")
 		}
-		return max(0, s.spareBytes-limitBytes)
-	}
-	if r.log.OutOfRoom() && !s.full {
-		return []int64{-fullBytes} // Under a quota, only a write tells that the room is used up.
-	}
-	return []int64{margin(s.short, shortBytes), margin(s.full, fullBytes)}
+	})
 }
 
 // Full reports whether the node must take no batches, not even deletes.
@@ -100,13 +89,13 @@ func (r *Room) Declines(s *shards.Shard) bool {
 
 // reviewLacks finds out which shards must refuse puts.
 func (r *Room) reviewLacks() {
-	var addedBytes int64
+	addedBytes, takesPuts := int64(0), false
 	for _, s := range r.shards.Routes() {
 		if s.Lack = r.lackOfRoom(s); s.Lack == wire.NoReason {
-			addedBytes += r.presentWeight(s) - sizeOf(s).weight.outgrownBytes
+			addedBytes, takesPuts = addedBytes+r.presentWeight(s)-sizeOf(s).weight.outgrownBytes, true
 		}
 	}
-	r.growing = r.outgrown != nil && addedBytes > r.maxShardBytes/16
+	r.growing = r.outgrown != nil && addedBytes > r.maxShardBytes/16 || takesPuts && r.holdTakes(125)
 }
 
 // presentWeight returns the memory that s needs at its newest cut. A copy that has fallen behind
@@ -132,7 +121,7 @@ func (r *Room) Lack() wire.Reason {
 	switch {
 	case r.log.Full() || r.disk.short || r.disk.full:
 		return wire.DiskFull
-	case r.outgrown != nil || r.disk.clogged:
+	case r.outgrown != nil || r.disk.clogged || r.HoldFillsMemory():
 		return wire.MemoryFull
 	}
 	return wire.NoReason
@@ -203,9 +192,6 @@ func (r *Room) Refusal() wire.Reason {
 	}
 	return wire.NoReason
 }
-
-// FreeBytes returns the free disk beyond the store's reserve. It includes the room of what is accepted and not yet stored, and so does not dip with each burst.
-func (r *Room) FreeBytes() int64 { return r.disk.freeBytes }
 
 // DiskFull reports whether the disk is too full for batches.
 func (r *Room) DiskFull() bool { return r.disk.full }

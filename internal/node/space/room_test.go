@@ -24,11 +24,10 @@ type rig struct {
 	told                     []*OutgrownError
 }
 
-func (r *rig) Full() bool      { return r.logFull }
-func (r *rig) OutOfRoom() bool { return r.logFull }
-func (r *rig) Stalled() bool   { return r.logStalled }
-func (r *rig) Bytes() int64    { return r.unstoredBytes }
-func (*rig) HalfBytes() int64  { return 0 }
+func (r *rig) Full() bool     { return r.logFull }
+func (r *rig) Stalled() bool  { return r.logStalled }
+func (r *rig) Bytes() int64   { return r.unstoredBytes }
+func (*rig) HalfBytes() int64 { return 0 }
 
 type measuredFS struct {
 	vfs.FS

@@ -20,7 +20,6 @@ import (
 // A Log is what a Room asks of the node's WAL. See pipeline.Log.
 type Log interface {
 	Full() bool
-	OutOfRoom() bool
 	Stalled() bool
 }
 
@@ -69,7 +68,7 @@ type Room struct {
 
 	disk     disk
 	outgrown *OutgrownError // as last told, or nil
-	growing  bool           // it is outgrown, and the shards that still take puts have added much since
+	growing  bool           // it is short of memory, and the shards that still take puts have added much since
 	headroom headroom
 }
 

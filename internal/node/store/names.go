@@ -35,10 +35,6 @@ type (
 	Link = versions.Link
 	// A NoteName stands for a note's content.
 	NoteName = versions.NoteName
-	// A Past is what a shard lets go of if the window starts later.
-	Past = versions.Past
-	// A PastSize is what a Past takes.
-	PastSize = versions.PastSize
 	// A Rebuild brings a shard to a version of which only the page list is known.
 	Rebuild = versions.Rebuild
 	// A RestoredEdit is a VersionEdit from another store.

@@ -1,5 +1,5 @@
 // Package archiving is a sealer's part in keeping archives whole (R18). It passes their reports to the log, and
-// measures what the epochs that are held for them cost this sealer. On the leader, its [Judge] alone decides whether
+// measures what the epochs that are held for them cost this sealer. On the leader, it alone decides whether
 // a hold ends early. It also signs the charter for their backups.
 package archiving
 
@@ -27,7 +27,6 @@ type Config struct {
 	Dir string
 	// TableBytes returns the room that the sealer's files take only because of the hold of a state. It is called in a job.
 	TableBytes func(*ledger.State) int64
-	Copies     Copies
 	// Leader returns the leading sealer, or zero.
 	Leader func() wire.Peer
 	// Amend offers a change to the log. It is called from any goroutine.
@@ -38,7 +37,7 @@ type Config struct {
 
 // An Office belongs to a sealer's loop, but for TakeReport and SignCharter.
 type Office struct {
-	Judge
+	pressure
 	env       machine.Env
 	config    Config
 	measuring bool
@@ -49,7 +48,7 @@ type Office struct {
 
 // New returns an Office that has heard nothing.
 func New(env machine.Env, config Config) *Office {
-	return &Office{env: env, config: config, asking: map[wire.Peer]bool{}}
+	return &Office{pressure: pressure{words: map[wire.Peer]*wire.HoldCost{}}, env: env, config: config, asking: map[wire.Peer]bool{}}
 }
 
 // TakeReport offers an archive's report to the log, and returns the list of archives. Any goroutine may call it.
@@ -98,13 +97,17 @@ func (o *Office) Sealed(s *ledger.State) {
 	})
 }
 
-// ReviewHold is the leader's, before each regular seal. It ends the hold if it must, and returns Verdict.Relieve.
+// ReviewHold is the leader's, before each regular seal. It ends the hold if it may or must, and returns the machines that need room.
 func (o *Office) ReviewHold(s *ledger.State) map[wire.Peer]bool {
-	verdict := o.Review(s, o.config.Copies)
-	if verdict.EndFor != 0 {
-		o.env.Log().Warn("giving up the epochs that were held for an archive, since a machine needs their room",
-			"of", verdict.EndFor.String(), "memory", verdict.Lack == wire.MemoryFull, "epochs", s.HeldEpochs)
-		o.amend(wire.ArchiveChange{Release: true})
+	why, cramped := o.review(s)
+	switch why {
+	case stays:
+		return cramped
+	case othersHaveIt:
+		o.env.Log().Debug("ending a hold whose epochs other archives have, since a machine is nearly out of room", "epochs", s.HeldEpochs)
+	case sealersNeedIt:
+		o.env.Log().Error("giving up the epochs that were held for an archive, since the sealers' disks are full", "epochs", s.HeldEpochs)
 	}
-	return verdict.Relieve
+	o.amend(wire.ArchiveChange{Release: true})
+	return cramped
 }

@@ -1,6 +1,7 @@
 package archiving
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -8,115 +9,100 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
-// This file has the one rule for ending a hold before its time. Epochs that are given up may be lost for good, so the hold
-// ends only if that gives some machine room which it needs, and nothing gentler would. See journal/who-ends-the-hold.md.
+// This file has the two reasons for ending a hold before its time: that no epoch is lost by it, and that the sealers
+// would otherwise stop. A node that runs out of room refuses puts instead. See journal/who-ends-the-hold.md.
 
-// staleEpochs is by how many beats a measurement may be behind. It is made in one, and reported in the next.
-const staleEpochs = health.FreshEpochs + 1
+const (
+	// staleEpochs is by how many beats a machine's word may be behind. It is made in one, and reported in the next.
+	staleEpochs = health.FreshEpochs + 1
+	// A release takes effect within so many seals, which move the window on.
+	releaseSeals = 2
 
-// Copies says which former holders of shards could go. A health.Tracker is one.
-type Copies interface {
-	// MayRelease reports whether p could delete a shard now.
-	MayRelease(s *ledger.State, shard *ledger.Shard, p wire.Peer) bool
-	// MayReleaseEarly reports the same, for a node that otherwise would end the hold.
-	MayReleaseEarly(s *ledger.State, shard *ledger.Shard, p wire.Peer) bool
+	// A sealer with less than crampedBytes free would be glad of the hold's room.
+	crampedBytes = 4 << 30
+	// Its reserve is one part in reserveShare of what the hold takes on it, up to mostReserveBytes.
+	// A hold of less than leastHeldBytes is not what has filled a disk.
+	reserveShare, mostReserveBytes, leastHeldBytes = 4, 256 << 20, 256 << 10
+)
+
+// A pressure is what the machines have last said of a hold. It belongs to the leading sealer's loop.
+type pressure struct {
+	words map[wire.Peer]*wire.HoldCost
+	// The leader has reviewed this hold from the epoch first to last, without a break.
+	first, last uint64
 }
 
-// A Judge gathers what the machines have measured of a hold, and says when that must give way. It belongs to the
-// leading sealer's loop. Its zero value has heard nothing.
-type Judge struct{ machines map[wire.Peer]*burden }
-
-// A burden is one machine's last word on the hold.
-type burden struct {
-	*wire.HoldCost
-	gauge gauge
-}
-
-// A Verdict says what the next seal is to do about the hold. The zero Verdict leaves it alone.
-type Verdict struct {
-	// EndFor, unless zero, is a machine for whose sake the held epochs are given up, and Lack is what it needs.
-	EndFor wire.Peer
-	Lack   wire.Reason
-	// Relieve has the nodes that are to be released early from the shards that have left them.
-	Relieve map[wire.Peer]bool
-}
-
-// Hear takes a machine's measurement, or nil if it has none.
-func (j *Judge) Hear(from wire.Peer, cost *wire.HoldCost) {
+// Hear takes a sealer's measurement, or a node's word that it is nearly out of room. A node that is not says nil.
+func (p *pressure) Hear(from wire.Peer, cost *wire.HoldCost) {
 	if cost == nil {
-		delete(j.machines, from)
-		return
+		delete(p.words, from)
+	} else {
+		p.words[from] = cost
 	}
-	if j.machines == nil {
-		j.machines = map[wire.Peer]*burden{}
-	}
-	b := j.machines[from]
-	if b == nil {
-		b = new(burden)
-		j.machines[from] = b
-	}
-	b.HoldCost = cost
-	b.gauge.note(cost)
 }
 
-// Review is called before each regular seal.
-func (j *Judge) Review(s *ledger.State, copies Copies) Verdict {
-	verdict := Verdict{Relieve: map[wire.Peer]bool{}}
-	if s.HeldEpochs == 0 {
-		j.machines = nil
-		return verdict
+// review comes before each regular seal. It returns why the hold is to end, if it is, and the nodes that need room.
+func (p *pressure) review(s *ledger.State) (why ending, cramped map[wire.Peer]bool) {
+	stale := s.EpochsIn(staleEpochs)
+	if s.HeldEpochs == 0 || s.Epoch > p.last+stale {
+		p.first = s.Epoch
 	}
-	unheld := s.Unheld()
-	for p, b := range j.machines {
+	if p.last = s.Epoch; s.HeldEpochs == 0 {
+		clear(p.words)
+		return stays, nil
+	}
+	maps.DeleteFunc(p.words, func(_ wire.Peer, cost *wire.HoldCost) bool {
+		return cost.Epochs.End+stale < s.WindowStart()+s.HeldEpochs
+	})
+	cramped = map[wire.Peer]bool{}
+	for from, cost := range p.words {
 		// The trouble of a node that has no shards holds nobody up.
-		if n := s.Node(p); !b.describes(s) || !p.IsSealer() && (n == nil || len(n.Holds) == 0 || b.predatesRelease(s, p)) {
-			continue
-		}
-		// Most machines are far from any limit, and are spared a look at the copies of their leftovers.
-		if b.relievedBy(b.Leftovers) == wire.NoReason {
-			continue
-		}
-		going := slices.DeleteFunc(slices.Clone(b.Leftovers), func(l wire.Leftover) bool {
-			shard := unheld.Shard(l.Shard)
-			return shard == nil || !unheld.MayFree(shard) && !copies.MayRelease(unheld, shard, p)
-		})
-		early := func(l wire.Leftover) bool { return copies.MayReleaseEarly(s, s.Shard(l.Shard), p) }
-		switch lack := b.relievedBy(going); {
-		case lack == wire.NoReason:
-		case slices.ContainsFunc(going, early):
-			verdict.Relieve[p] = true
-		case verdict.EndFor == 0 || p < verdict.EndFor:
-			verdict.EndFor, verdict.Lack = p, lack
+		if n := s.Node(from); n != nil && len(n.Holds) > 0 || from.IsSealer() && len(cost.Margins) > 0 && cost.FreeBytes < crampedBytes {
+			cramped[from] = true
 		}
 	}
-	return verdict
+	switch {
+	case len(cramped) > 0 && isSpare(s):
+		why = othersHaveIt
+	case p.stopsTheSealers(s, s.Epoch > p.first+stale):
+		why = sealersNeedIt
+	}
+	return why, cramped
 }
 
-// describes reports whether b is recent, and most of what it measured is still held. An earlier hold's is not.
-func (b *burden) describes(s *ledger.State) bool {
-	start := s.WindowStart()
-	return b.Epochs.End+s.EpochsIn(staleEpochs) >= start+s.HeldEpochs && 2*start < b.Epochs.First+b.Epochs.End
-}
+// An ending is a reason to end a hold early.
+type ending int
 
-// predatesRelease reports whether b counts a shard that p has since been let delete. That room may be all that it needs.
-func (b *burden) predatesRelease(s *ledger.State, p wire.Peer) bool {
-	return slices.ContainsFunc(b.Leftovers, func(l wire.Leftover) bool {
-		shard := s.Shard(l.Shard)
-		return shard == nil || !slices.Contains(shard.Holders(), p)
+const (
+	stays ending = iota
+	othersHaveIt
+	sealersNeedIt
+)
+
+// isSpare reports whether archives that are up and undamaged have all that is held for any other.
+func isSpare(s *ledger.State) bool {
+	d := s.Directory()
+	sound := wire.Archives{All: slices.DeleteFunc(slices.Clone(d.All), func(a wire.ArchiveInfo) bool { return !d.Up(&a) || a.DamagedVolumes > 0 })}
+	end := s.WindowStart() + s.HeldEpochs + releaseSeals
+	return !slices.ContainsFunc(d.All, func(a wire.ArchiveInfo) bool {
+		needed := d.From(d.Expired()).Within(wire.Epochs{First: max(a.Next, d.WindowStart), End: end})
+		return !d.IsPastHold(&a, s.WindowEpochs+releaseSeals) && len(needed.Without(sound.Whole(a.Keys, a.ID))) > 0
 	})
 }
 
-// relievedBy returns what the machine needs and would get, if the hold ended and some of its leftovers went.
-func (b *burden) relievedBy(going []wire.Leftover) wire.Reason {
-	diskBytes, memoryBytes := b.DiskBytes, int64(0)
-	for _, l := range going {
-		diskBytes, memoryBytes = diskBytes+l.DiskBytes, memoryBytes+l.MemoryBytes
+// stopsTheSealers reports whether the hold has brought a sealer to its disk's reserve, and the others are no majority.
+// Nobody could then end the hold, since that takes an entry in their log. A silent sealer counts once all could have been heard.
+func (p *pressure) stopsTheSealers(s *ledger.State, allHeard bool) bool {
+	full, able := 0, 0
+	for _, sealer := range s.Sealers {
+		switch cost := p.words[sealer.ID]; {
+		case cost == nil && allHeard:
+		case cost != nil && len(cost.Margins) > 0 && cost.DiskBytes >= leastHeldBytes && cost.FreeBytes < min(cost.DiskBytes/reserveShare, mostReserveBytes) &&
+			2*s.WindowStart() < cost.Epochs.First+cost.Epochs.End: // Most of what it measured is still held.
+			full++
+		default:
+			able++
+		}
 	}
-	switch {
-	case slices.ContainsFunc(b.Margins, func(margin int64) bool { return b.gauge.isWorth(diskBytes, margin) }):
-		return wire.DiskFull
-	case b.MemoryBytes > b.MostMemoryBytes, b.OutgrownBytes > 0 && memoryBytes >= b.OutgrownBytes:
-		return wire.MemoryFull
-	}
-	return wire.NoReason
+	return full > 0 && 2*able <= len(s.Sealers)
 }

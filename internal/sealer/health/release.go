@@ -33,8 +33,8 @@ func (t *Tracker) MayRelease(s *ledger.State, shard *ledger.Shard, p wire.Peer) 
 	return s.Node(p).Standing == ledger.Gone || t.KeepingIn(s, shard, p) == nil && t.pinsAreReplaced(s, shard, p, shard.Left[i].Epoch)
 }
 
-// MayReleaseEarly is MayRelease for a node that would otherwise end the hold, which leaves no copy of the held epochs.
-// So for those it is enough that another node has them. The members then make a second copy.
+// MayReleaseEarly is MayRelease for a node that needs room during a hold, and would otherwise come to refuse puts.
+// For the held epochs it is then enough that another node has them. The members then make a second copy.
 func (t *Tracker) MayReleaseEarly(s *ledger.State, shard *ledger.Shard, p wire.Peer) bool {
 	return t.MayRelease(s.Unheld(), shard, p) && t.keeping(s, shard, p, 1) == nil
 }

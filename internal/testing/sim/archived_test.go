@@ -266,3 +266,22 @@ func TestArchivesKeepEveryEpochThroughFaultsAndNewDisks(t *testing.T) {
 		})
 	}
 }
+
+// The nodes are light, and the writes come in each of their beats in turn.
+func TestAnIdleArchiveHasEachWriteWithinABeat(t *testing.T) {
+	t.Parallel()
+	committest.New(t, shape)
+	synctest.Test(t, func(t *testing.T) {
+		c := &archived{cluster: seededScenario(t, *firstSeed, usualEpochs(oneShard))}
+		c.guests, c.Answering = c.Host(), c.answerArchive
+		c.join()
+		c.seals(40)
+		for i := range 12 {
+			epoch := c.put(keyName(0))[0].answer.Epoch
+			if !c.RunUntil(c.interval, func() bool { return c.archives[0].running.Newest().Epoch >= epoch }) {
+				t.Errorf("a beat after write %d was confirmed, the archive lacks its epoch", i)
+			}
+			c.Run(time.Duration(1+i%4) * c.interval)
+		}
+	})
+}

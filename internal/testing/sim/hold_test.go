@@ -26,190 +26,193 @@ func (c *archived) beginHold() uint64 {
 
 func useUpQuota(c *cluster) { c.failCalls(c.nodes[:1], lapse{sim.Write, syscall.EDQUOT}, "", 100) }
 
-func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
+// limitDisk leaves p so many bytes before it is short of room.
+func limitDisk(p *process, roomBytes int) {
+	sizeBytes := p.Disk.Files.Bytes() + 96<<20 + roomBytes
+	p.Disk.FreeBytes = func() uint64 { return uint64(sizeBytes - p.Disk.Files.Bytes()) }
+}
+
+// report speaks for an archive that has all epochs before next.
+func (c *archived) report(id wire.Peer, next uint64, change func(*wire.ArchiveReport)) {
+	r := &wire.ArchiveReport{Seen: c.directory().Epoch, Next: next, Kept: wire.EpochSet{{End: next}}}
+	change(r)
+	c.leader().Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: c.interval, From: id, Report: r}})
+}
+
+func TestNoTroubleOfOneMachineEndsAHold(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		fault       func(*cluster)
-		sealerBytes int64
-		ends        bool
-	}{
-		"a node lacks descriptors":    {func(c *cluster) { c.failCalls(c.nodes[:1], lapse{sim.Create, syscall.EMFILE}, "", 100) }, 1 << 40, false},
-		"another file fills its disk": {func(c *cluster) { c.nodes[0].Disk.FreeBytes = func() uint64 { return 50 << 20 } }, 1 << 40, false},
-		"another file grows slowly": {func(c *cluster) {
+	for name, fault := range map[string]func(*cluster){
+		"a node lacks descriptors":    func(c *cluster) { c.failCalls(c.nodes[:1], lapse{sim.Create, syscall.EMFILE}, "", 100) },
+		"another file fills its disk": func(c *cluster) { c.nodes[0].Disk.FreeBytes = func() uint64 { return 50 << 20 } },
+		"another file grows slowly": func(c *cluster) {
 			start := c.epoch()
 			c.nodes[0].Disk.FreeBytes = func() uint64 { return 96<<20 + 1<<20 - (c.epoch()-start)*64<<10 }
-		}, 1 << 40, false},
-		"another file fills a sealer's":  {func(*cluster) {}, 50 << 20, false},
-		"it leaves a sealer no room":     {func(*cluster) {}, 100, false},
-		"another file uses up its quota": {useUpQuota, 1 << 40, false},
-		"its records outgrow its memory": {func(c *cluster) {
+		},
+		"another file uses up its quota": useUpQuota,
+		"its records outgrow its memory": func(c *cluster) {
 			c.maxShardBytes = tightBytes / 2
 			c.nodes[0].Kill()
 			c.everyReplicaServes()
 			c.await("the node to be outgrown", func() bool { return c.outgrown != nil })
-		}, 1 << 40, false},
-		"the hold fills a node's disk": {func(c *cluster) {
-			disk := &c.nodes[0].Disk
-			sizeBytes := disk.Files.Bytes() + 96<<20 + 300<<10
-			disk.FreeBytes = func() uint64 { return uint64(sizeBytes - disk.Files.Bytes()) }
-		}, 1 << 40, true},
+		},
+		"the hold fills a node's disk": func(c *cluster) { limitDisk(c.nodes[0], 300<<10) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := checkpointing()
-			l.window = 3
-			c := &archived{cluster: scenario(t, l)}
-			id := c.admit()
-			first := c.directory().Find(id).Joined
-			c.seals(6)
-			test.fault(c.cluster)
-			for _, p := range c.sealers {
-				p.Disk.FreeBytes = func() uint64 { return uint64(test.sealerBytes) }
-			}
-			for range 20 {
-				c.put(keys(0, keyCount)...)
-				c.Run(c.interval / 2)
-			}
-			c.checkHold(first, test.ends)
-		})
-	}
-}
-
-// Some measurements of the disk then come while a burst is accepted and not yet stored.
-func TestTheHoldEndsIfItFillsADiskInBursts(t *testing.T) {
-	for _, pause := range []time.Duration{80 * time.Millisecond, time.Second, 3 * time.Second} {
-		t.Run(pause.String(), func(t *testing.T) {
-			l := usualEpochs(checkpointing())
 			l.window = 3
 			c := &archived{cluster: scenario(t, l)}
 			first := c.beginHold()
 			c.seals(6)
-			disk := &c.nodes[0].Disk
-			sizeBytes := disk.Files.Bytes() + 96<<20 + 300<<10
-			disk.FreeBytes = func() uint64 { return uint64(sizeBytes - disk.Files.Bytes()) }
+			fault(c.cluster)
 			for range 20 {
 				c.put(keys(0, keyCount)...)
-				c.Run(pause)
+				c.Run(c.interval / 2)
 			}
-			c.checkHold(first, true)
+			c.checkHold(first, false)
 		})
 	}
 }
 
-// The hold grows by about a quarter of what the disk loses.
-func TestOffbeatsDoNotEndAHoldBesideAFileThatGrows(t *testing.T) {
-	l := usualEpochs(checkpointing())
-	l.window = 3
-	c := &archived{cluster: scenario(t, l)}
-	first := c.beginHold()
-	c.seals(6)
-	start := c.epoch()
-	c.nodes[0].Disk.FreeBytes = func() uint64 { return 96<<20 + 1<<20 - (c.epoch()-start)*64<<10 }
-	for range 20 {
-		c.put(keys(0, keyCount)...)
-		c.Run(c.interval / 25)
+// writeUntilRefused returns why the primary of the first key came to refuse puts.
+func (c *cluster) writeUntilRefused(change func(*wire.Write)) wire.Reason {
+	c.t.Helper()
+	for range 300 {
+		var writes []*write
+		for _, key := range keys(0, keyCount) {
+			writes = append(writes, c.newWrite(key, change))
+			c.submit(shardOf(c.current, key).Primary, writes[len(writes)-1])
+		}
+		if c.seals(1); writes[0].last.Reason == wire.DiskFull || writes[0].last.Reason == wire.MemoryFull {
+			return writes[0].last.Reason
+		}
 	}
-	c.checkHold(first, false)
+	c.t.Fatalf("no put is refused, and the window starts at %d", c.leadingSealer().sealer().State().WindowStart())
+	return 0
 }
 
-// The hold has more than the 32 MiB that a full node needs to take batches again.
-func TestTheHoldEndsIfItHasUsedUpAQuota(t *testing.T) {
-	l := oneShard
-	l.window, l.memoryBytes = 3, 64<<20
-	c := &archived{cluster: scenario(t, l)}
-	id := c.admit()
-	first := c.directory().Find(id).Joined
-	for range 18 {
-		c.writeAtOnce(keys(0, 4), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 512<<10)...) })
-	}
-	c.seals(2 * l.window)
-	c.checkHold(first, false)
-	useUpQuota(c.cluster)
-	c.seals(2 * l.window)
-	c.checkHold(first, true)
-}
-
-// The values are replaced before the hold begins, and the disks then take no more puts.
-func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
+func TestNodesThatAHoldFillsRefusePutsUntilItEnds(t *testing.T) {
 	t.Parallel()
-	const replacedBytes, shortBytes, roomyBytes = keyCount * largeBytes, 96 << 20, 128 << 20
+	for _, lack := range []wire.Reason{wire.DiskFull, wire.MemoryFull} {
+		for _, end := range []string{"the archive catches up", "the operator ends it"} {
+			t.Run(lack.String()+", until "+end, func(t *testing.T) {
+				l, change := oneShard, func(*wire.Write) {}
+				if l.shards, l.window, l.memoryBytes = 4, 3, 64<<10; lack == wire.DiskFull {
+					l.shards, l.memoryBytes, change = 1, 64<<20, large
+				}
+				c := &archived{cluster: scenario(t, l)}
+				first := c.beginHold()
+				for i := 0; lack == wire.DiskFull && i < len(c.nodes); i++ {
+					limitDisk(c.nodes[i], 60<<20)
+				}
+				if got := c.writeUntilRefused(change); got != lack || c.epoch() < first+20 {
+					t.Errorf("puts are refused as %v after %d epochs", got, c.epoch()-first)
+				}
+				c.seals(20)
+				c.checkHold(first, false)
+				c.checkProven(first)
+				if c.refuses(c.shard().Primary, lack); end == "the operator ends it" {
+					c.leader().Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: c.interval, Retain: &wire.Retention{For: -1, DiskBytes: -1}}})
+				} else {
+					c.report(wire.Archive(1), c.directory().Epoch, func(*wire.ArchiveReport) {})
+				}
+				c.put(keys(0, keyCount)...)
+			})
+		}
+	}
+}
+
+// The other two members have room, so the puts go on.
+func TestANodeWhoseMemoryAHoldFillsStopsFollowing(t *testing.T) {
+	l := oneShard
+	l.shards, l.window = 4, 3
+	c := &archived{cluster: scenario(t, l)}
+	first, small := c.beginHold(), c.nodes[2]
+	c.memoryBytes = 64 << 10
+	small.Kill()
+	c.everyReplicaServes()
+	for end := c.epoch() + 200; c.epoch() < end; {
+		c.put(keys(0, keyCount)...)
+	}
+	if status := small.node().Status(); !status.ShortOfMemory || !status.Stuck {
+		t.Errorf("it is short of memory: %v, and stuck: %v", status.ShortOfMemory, status.Stuck)
+	}
+	c.checkHold(first, false)
+	c.report(wire.Archive(1), c.directory().Epoch, func(*wire.ArchiveReport) {})
+	c.everyReplicaServes()
+}
+
+// Archive 1 is down, and archive 2 reports in every epoch.
+func TestAHoldGivesWayOnlyIfARunningArchiveHasItsEpochs(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
-		spareBytes                                       int64
-		pinned, shared, twice, restarted, repaired, ends bool
+		change             func(*wire.ArchiveReport)
+		roomy, stops, ends bool
 	}{
-		"they would go on refusing":        {spareBytes: shortBytes - replacedBytes/2},
-		"it has what ends their refusals":  {spareBytes: roomyBytes - replacedBytes/2, ends: true},
-		"the nodes have restarted":         {spareBytes: roomyBytes - replacedBytes/2, restarted: true, ends: true},
-		"they lack more":                   {spareBytes: roomyBytes - replacedBytes*4},
-		"a pin has the values, and not it": {spareBytes: roomyBytes - replacedBytes/2, pinned: true},
-		"a pin has the values too":         {spareBytes: roomyBytes - replacedBytes/2, shared: true},
-		"a pin has them, after a restart":  {spareBytes: roomyBytes - replacedBytes/2, pinned: true, restarted: true},
-		"both have them, after a restart":  {spareBytes: roomyBytes - replacedBytes/2, shared: true, restarted: true},
-		"both have them, after a repair":   {spareBytes: roomyBytes - replacedBytes/2, shared: true, repaired: true},
-		"it has as many again as a pin":    {spareBytes: roomyBytes - replacedBytes/2, shared: true, twice: true, ends: true},
-		"the same, after a restart":        {spareBytes: roomyBytes - replacedBytes/2, shared: true, twice: true, restarted: true, ends: true},
+		"it has them":             {ends: true},
+		"the nodes have room":     {roomy: true},
+		"it has stopped":          {stops: true},
+		"it is damaged":           {change: func(r *wire.ArchiveReport) { r.DamagedVolumes = 1 }},
+		"it lacks a shard of one": {change: func(r *wire.ArchiveReport) { r.Partial = wire.EpochSet{{First: 20, End: 21}} }},
+		"it is behind too":        {change: func(r *wire.ArchiveReport) { r.Next, r.Kept[0].End = r.Next-10, r.Next-10 }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := checkpointing()
-			l.window = 20
+			l := oneShard
+			l.window = 8
 			c := &archived{cluster: scenario(t, l)}
-			c.writeAll(large)
-			if test.pinned {
-				c.pin(c.epoch())
-				c.put(keys(0, keyCount)...)
-				c.seals(l.window + 2)
-			} else if test.shared {
-				c.pin(c.epoch())
+			first := c.beginHold()
+			c.archives = append(c.archives, nil)
+			second := c.admit()
+			if c.seals(20); test.change == nil {
+				test.change = func(*wire.ArchiveReport) {}
 			}
-			id := c.admit()
-			first := c.directory().Find(id).Joined
-			if c.seals(2); test.twice {
-				c.writeAll(large)
-			}
-			c.put(keys(0, keyCount)...)
-			if c.seals(2); test.restarted {
-				c.restartNodes(0)
-			} else if test.repaired {
-				c.wipe(c.nodes[0])
-				c.awaitPins()
-				c.put(keyName(0))
-			}
-			for _, spareBytes := range []int64{shortBytes / 2, test.spareBytes} {
-				for _, p := range c.nodes {
-					p.Disk.FreeBytes = func() uint64 { return uint64(spareBytes) }
+			for i := range 60 {
+				if i == 40 && !test.roomy {
+					limitDisk(c.nodes[0], 1<<30)
 				}
-				c.seals(4)
+				if c.seals(1); i < 35 || !test.stops {
+					c.report(second, c.directory().Epoch, test.change)
+				}
+				if i == 35 && test.stops {
+					c.seals(30)
+				}
 			}
-			c.seals(l.window)
 			c.checkHold(first, test.ends)
 		})
 	}
 }
 
-func TestASealerEndsOnlyAHoldThatFillsItsDisk(t *testing.T) {
+func TestSealersEndAHoldOnlyIfItWouldStopTheirLog(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		freeBytes, epochBytes int64
-		ends                  bool
+		heldEpochs  uint64
+		freeBytes   uint64
+		short, down int
+		ends        bool
 	}{
-		"another file fills it":          {1 << 20, 256 << 10, false},
-		"another file has left it a bit": {4 << 10, 512, false},
-		"it fills as the hold grows":     {96 << 10, 1 << 10, true},
+		"it fills the leader's disk":     {heldEpochs: 100, freeBytes: 50 << 10, short: 1},
+		"it fills those of a majority":   {heldEpochs: 100, freeBytes: 50 << 10, short: 2, ends: true},
+		"it fills one, and one is down":  {heldEpochs: 100, freeBytes: 50 << 10, short: 1, down: 1, ends: true},
+		"one is down":                    {heldEpochs: 100, down: 1},
+		"it has half of all their room":  {heldEpochs: 100, freeBytes: 400 << 10, short: 3},
+		"another file fills all of them": {heldEpochs: 10, freeBytes: 100, short: 3},
 	} {
-		for role, leads := range map[string]bool{"the leader": true, "a follower": false} {
-			t.Run(name+", on "+role, func(t *testing.T) {
-				l := oneShard
-				l.window = 3
-				c := &archived{cluster: scenario(t, l)}
-				first := c.beginHold()
-				c.seals(3 * l.window)
-				short := c.sealers[slices.IndexFunc(c.sealers, func(p *process) bool { return p == c.leadingSealer() == leads })]
-				for freeBytes := test.freeBytes; freeBytes >= -4*test.epochBytes; freeBytes -= test.epochBytes {
-					short.Disk.FreeBytes = func() uint64 { return uint64(max(0, freeBytes)) }
-					c.seals(1)
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.window = 3
+			c := &archived{cluster: scenario(t, l)}
+			first := c.beginHold()
+			c.seals(test.heldEpochs)
+			leader := slices.Index(c.sealers, c.leadingSealer())
+			for i := range test.short + test.down {
+				if p := c.sealers[(leader+i+1-min(1, test.short))%len(c.sealers)]; i < test.short {
+					p.Disk.FreeBytes = func() uint64 { return test.freeBytes }
+				} else {
+					p.stop()
 				}
-				c.checkHold(first, test.ends)
-			})
-		}
+			}
+			c.seals(20)
+			c.checkHold(first, test.ends)
+		})
 	}
 }
 
@@ -236,43 +239,6 @@ func TestASealerKeepsAHoldWhoseTablesAreSmall(t *testing.T) {
 	}
 	c.seals(10)
 	c.checkHold(first, false)
-}
-
-// No shard is written, so all that the hold keeps on a node is a file of openings for each epoch.
-func TestTheHoldEndsIfTheFilesOfItsEpochsFillANodesDisk(t *testing.T) {
-	l := oneShard
-	l.window = 3
-	c := &archived{cluster: scenario(t, l)}
-	first := c.beginHold()
-	c.seals(2 * l.window)
-	start := c.epoch()
-	c.nodes[0].Disk.FreeBytes = func() uint64 { return 96<<20 + 400<<10 - (c.epoch()-start)*4<<10 }
-	keepPastFor := func(epochs int) {
-		for range epochs {
-			c.seals(1)
-			c.keepPast()
-		}
-	}
-	keepPastFor(20)
-	c.checkHold(first, false)
-	keepPastFor(60)
-	c.checkHold(first, true)
-}
-
-func TestTheHoldEndsBeforeItsStepsFillANodesMemory(t *testing.T) {
-	l := oneShard
-	l.shards, l.window, l.memoryBytes = 4, 3, 64<<10
-	c := &archived{cluster: scenario(t, l)}
-	first := c.beginHold()
-	writeFor := func(epochs uint64) {
-		for end := c.epoch() + epochs; c.epoch() < end; {
-			c.put(keys(0, keyCount)...)
-		}
-	}
-	writeFor(20)
-	c.checkHold(first, false)
-	writeFor(120)
-	c.checkHold(first, true)
 }
 
 // The archive returns half way through its hold, and says that it is to go on from long before that.

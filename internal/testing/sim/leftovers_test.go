@@ -118,10 +118,10 @@ func TestAPinFromBeforeASplitOutlivesAllItsFirstHolders(t *testing.T) {
 }
 
 // A node that is short of disk gets the room of the shard that has left it, and the archive loses no epoch for that.
-// The hold ends only if the shard can go in no other way, and does go then.
-func TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard(t *testing.T) {
+// It keeps a shard that cannot go without such a loss.
+func TestAShardIsReleasedDuringAHoldOnlyIfNoEpochIsLost(t *testing.T) {
 	t.Parallel()
-	for name, want := range map[string]struct{ released, ends bool }{
+	for name, want := range map[string]struct{ released bool }{
 		"no fault":                            {released: true},
 		"the node has room":                   {},
 		"an earlier pin":                      {released: true},
@@ -132,7 +132,7 @@ func TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard(t *testing.T) {
 		"a later pin":                         {released: true},
 		"a later pin, and a restart":          {released: true},
 		"two members are down":                {},
-		"it has the last copy of held epochs": {released: true, ends: true},
+		"it has the last copy of held epochs": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := moving(t, 5)
@@ -179,7 +179,7 @@ func TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard(t *testing.T) {
 			}
 			c.seals(4 * c.window)
 			c.checkReleased(want.released)
-			if c.checkHold(first, want.ends); want.released && !want.ends {
+			if c.checkHold(first, false); want.released {
 				c.checkProven(first)
 			}
 		})

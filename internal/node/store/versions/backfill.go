@@ -252,7 +252,7 @@ func (s *Disk) insertEdit(h *history, st editRef, r *storedEdit) {
 	i, found := h.search(st.seq)
 	st.adjacent = i > 0 && st.link == Applied && r.previousSeq == h.edits[i-1].seq
 	if i < len(h.edits) {
-		st.bypassed, st.pastBytes = h.edits[i].bypassed, h.edits[i].pastBytes
+		st.bypassed = h.edits[i].bypassed
 	}
 	if s.account(&st, 1); found {
 		s.replace(h, h.edits[i], st.link)

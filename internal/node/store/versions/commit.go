@@ -41,8 +41,6 @@ type plan struct {
 	// splitOff says that the shard's rows are still its parent's.
 	splitOff bool
 	unsaved  []*state.Delta // the batches whose rows it needs
-	// replacedBytes is the size of the records that only earlier edits need.
-	replacedBytes int64
 }
 
 // Commit durably stores everything from each shard's last committed version to its edit's.
@@ -151,14 +149,6 @@ func (s *Disk) plan(st VersionEdit, previous *plan) (plan, error) {
 		return plan{}, v.Errorf("it builds on batch %d: %w", base.Seq, state.ErrNotKept)
 	}
 	p.splitOff = !stored && inherits
-	for _, d := range unsaved {
-		if d.Seq > p.record.previousSeq {
-			p.replacedBytes += d.GarbageBytes
-		}
-	}
-	if before != nil { // A split leaves records behind without replacing them.
-		p.replacedBytes = max(p.replacedBytes, before.StoredBytes()-v.StoredBytes())
-	}
 	p.unsaved = slices.DeleteFunc(unsaved, func(d *state.Delta) bool { return d.Seq <= max(savedSeq, p.record.previousSeq) })
 	p.setPages(before)
 	return p, nil
@@ -300,9 +290,6 @@ func (s *Disk) record(p *plan, written editRef) {
 	read := b.Committing(v, p.unsaved, p.served)
 	s.mu.Lock()
 	before := h.newest
-	if written.pastBytes = p.replacedBytes; written.link == Rebuilt {
-		h.countedSeq = written.seq
-	}
 	s.addEdit(h, written, p.record.previousSeq, p.record.lo, p.record.hi)
 	h.keep(s.budget, &p.record, read && p.trace == nil)
 	h.extendTrail(&s.budget.History, p)

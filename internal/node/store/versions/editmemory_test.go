@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/versions"
 )
 
@@ -32,7 +32,7 @@ func TestEditsTakeNoMoreMemoryThanIsCounted(t *testing.T) {
 	check(t, s.Close())
 	before := liveBytes()
 	s = openStore(t, fs, options)
-	countedBytes := s.PastSize(store.Past{FromEpoch: 0, ToEpoch: edits}).MemoryBytes
+	countedBytes := s.EditBytesIn(wire.Epochs{End: edits})
 	const otherBytes = 512 << 10
 	if got := liveBytes() - before; countedBytes < (edits-1)*int64(versions.EditMemoryBytes) || got > countedBytes+otherBytes {
 		t.Errorf("a start keeps %d bytes, of which %d are counted", got, countedBytes)

@@ -37,8 +37,6 @@ type history struct {
 	replaced []editRef
 	// savedSeq is the last batch whose rows a Commit has stored, even if its edit then found no room.
 	savedSeq uint64
-	// countedSeq is the last edit that Open found or a repair made. What those replaced is not known.
-	countedSeq uint64
 	// mergeSeq is the last merge whose rows a Commit has begun to store.
 	mergeSeq uint64
 	// unstored are the later edits that a Commit has failed to store, oldest first.
@@ -81,8 +79,6 @@ type editRef struct {
 	pruned bool
 	// bypassed says that a later edit builds on an earlier one. The start that wrote it had lost this one's.
 	bypassed bool
-	// pastBytes is a running total of the edits' lengths, and of the records that they replaced.
-	pastBytes int64
 }
 
 // startsChain reports whether no page list from this edit on builds on an earlier one.
@@ -104,9 +100,6 @@ type retainedVersion struct {
 
 // addEdit records an edit, which is the shard's newest or replaces that. The caller holds mu.
 func (s *Disk) addEdit(h *history, st editRef, previousSeq uint64, lo, hi []byte) {
-	if n := len(h.edits); n > 0 {
-		st.pastBytes += h.edits[n-1].pastBytes + int64(st.length)
-	}
 	if n := len(h.edits) - 1; n >= 0 && h.edits[n].seq == st.seq {
 		s.replace(h, h.edits[n], st.link)
 		h.edits = h.edits[:n]

@@ -144,7 +144,6 @@ func (s *Disk) adoptEdits(h *history, edits []foundEdit) {
 			}
 		}
 		s.addEdit(h, st.editRef, st.previousSeq, st.keys.Lo, st.keys.Hi)
-		h.countedSeq = st.seq
 		// A restart forgets what was pruned, but not what compactions have thrown away.
 		h.floor = min(h.set.Floor(), st.seq)
 	}

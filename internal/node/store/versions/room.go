@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
@@ -9,8 +10,18 @@ import (
 // ReserveBytes returns the free room that the store needs to get rid of all its garbage.
 func (s *Disk) ReserveBytes() int64 { return s.db.ReserveBytes() }
 
-// GainBytes returns by how much the room beyond ReserveBytes grows if so much garbage goes.
-func (s *Disk) GainBytes(garbageBytes int64) int64 { return s.db.GainBytes(garbageBytes) }
+// EditBytesIn returns the memory of the edits that only a window with some epochs needs.
+func (s *Disk) EditBytesIn(epochs wire.Epochs) (sizeBytes int64) {
+	if epochs.First >= epochs.End {
+		return 0
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, h := range s.shards {
+		sizeBytes += int64(max(0, h.editAt(epochs.End)-max(0, h.editAt(epochs.First))) * editMemoryBytes)
+	}
+	return sizeBytes
+}
 
 // HeldBytes returns about how much room a shard takes, with its history and what repairs have left.
 func (s *Disk) HeldBytes(shard uint32) int64 { return s.bytesFrom(shard, nil) }
