@@ -1157,7 +1157,7 @@ guard "a watch's wait until what it passes is gone" client TestASlowWatchResumes
 guard "the ledger's test of a cut's judged epoch" internal/sealer/ledger TestNoBatchIsSealedOnceAStatement \
 	internal/sealer/ledger/seal.go ' || cut.Judged < l.judgedFrom' ''
 
-guard "a sealer's own room in a hold" internal/testing/chaos TestASealerThatIsShortOfRoom \
+guard "a sealer's own room in a hold" internal/testing/chaos TestSealersThatAHoldLeavesNoRoom \
 	internal/sealer/archiving/archiving.go 'cost.Margins = []int64{cost.FreeBytes}' ''
 
 guard "the checksum of a part of a past table" internal/sealer/chronicle TestARunIsReadAloneAndChecked \

@@ -16,11 +16,11 @@ import (
 var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|asides\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Do|Parallel)|service\.Publish\w*)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
-var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|EditEpoch|HasFailed|Stats|Asides|Lead|Ample|Expect|ClearShelf|SpareEditBytes|GainBytes)$`)
+var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|EditEpoch|HasFailed|Stats|Asides|Lead|Ample|Expect|ClearShelf|SpareEditBytes)$`)
 
 // parts are the packages whose code runs on the node's loop, and may use the store or the Env.
 var parts = []string{
-	".", "aids", "appeals", "complaints", "cores", "diskfault", "hearsay", "heat", "hold", "ids", "intake", "lagging",
+	".", "aids", "appeals", "complaints", "cores", "diskfault", "hearsay", "heat", "ids", "intake", "lagging",
 	"peers", "pipeline", "readable", "recovery", "replication", "reshape", "schedule", "session", "shards", "space", "terms", "txn",
 	"upkeep",
 }

@@ -102,6 +102,9 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		Progress: func(s importer.Summary) { log.progress.set(s.Sealed, 0) },
 	})
 	log.progress.clear()
+	if advice := explainLack(ctx, c, log.lastReason); advice != "" {
+		a.warn("%s", advice)
+	}
 	if err != nil {
 		err = stoppedImport(fmt.Errorf("%s: stopped before the end: %w", path, err), summary)
 	}
@@ -125,9 +128,10 @@ func stoppedImport(err error, s importer.Summary) error {
 // An importLog names the lines that did not seal: on standard error, and with
 // --json also as objects.
 type importLog struct {
-	app      *app
-	progress *progress
-	err      error
+	app        *app
+	progress   *progress
+	lastReason client.Reason
+	err        error
 }
 
 func (l *importLog) badLine(bad *importer.LineError) {
@@ -139,6 +143,9 @@ func (l *importLog) badLine(bad *importer.LineError) {
 
 func (l *importLog) unsealed(record importer.Record, result client.Result) {
 	outcome := outcomeOf(result)
+	if result.Reason != client.Canceled {
+		l.lastReason = result.Reason
+	}
 	l.report(struct {
 		Line int `json:"line"`
 		recordJSON

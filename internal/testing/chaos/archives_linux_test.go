@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -73,30 +73,81 @@ func TestAnArchiveOnAFullDiskServesAndLosesNothing(t *testing.T) {
 	a.await(t, func(_ uint64, archive client.Archive) bool { return !archive.DiskFull && len(archive.Epochs) == 1 })
 }
 
-func TestANodeOnAFullDiskEndsTheHold(t *testing.T) {
-	a := startArchived(t)
-	a.moveToSmallDisk(t, a.Nodes[0])
-	// Only the hold keeps the replaced values. It must end before they have half of the disk.
-	written := 0
-	a.fillEndsTheHold(t, func() {
-		var writes []client.Write
-		for ; len(writes) < 4 && written < 160; written++ {
-			writes = append(writes, client.Write{Key: fmt.Append(nil, "large", written%4), Value: bytes.Repeat([]byte{byte(written)}, 1<<20)})
-		}
-		_, err := a.Client.Write(t.Context(), writes...)
-		e2e.Check(t, err)
-	})
+// hold kills the archive, and returns an epoch that only the hold keeps.
+func (a *archived) hold(t *testing.T) uint64 {
+	a.Archives[0].Kill()
+	held := a.putLongAgo(t, "held")
+	e2e.Check(t, a.prove(t, "held", held))
+	return held
 }
 
-// A sealer ends on a full disk, so this one is left a little room.
-func TestASealerThatIsShortOfRoomEndsTheHold(t *testing.T) {
-	a := startArchived(t)
-	p := a.Sealers[0]
-	if p == leader(t, a.Cluster) {
-		p = a.Sealers[1]
+func TestNodesOnFullDisksRefusePutsAndNameTheHold(t *testing.T) {
+	for _, end := range []string{"the archive returns", "the operator ends it"} {
+		t.Run(end, func(t *testing.T) {
+			a := startArchived(t)
+			for _, p := range a.Nodes {
+				a.moveToSmallDisk(t, p)
+			}
+			held := a.hold(t)
+			// Only the hold keeps the replaced values.
+			for round, full := 0, false; !full; round++ {
+				var writes []client.Write
+				for i := range 4 {
+					writes = append(writes, client.Write{Key: fmt.Append(nil, "large", i), Value: bytes.Repeat([]byte{byte(round)}, 1<<20)})
+				}
+				results, err := a.Client.Write(t.Context(), writes...)
+				if e2e.Check(t, err); round > 100 {
+					t.Fatalf("400 MiB have been taken, and epoch %d gives %v", held, a.prove(t, "held", held))
+				}
+				full = results[0].Reason == client.DiskFull
+			}
+			for _, command := range [][]string{{"put", "large0", "v"}, {"import", "-"}, {"status"}} {
+				e2e.Eventually(t, func() error {
+					out := a.Run(t, `{"key":"large0","value":"v"}`+"\n", command...)
+					if said := out.Stdout + out.Stderr; !strings.Contains(said, "keep epochs for archive-1") || !strings.Contains(said, "retain --hold 0") {
+						return fmt.Errorf("%v gave %+v", command, out)
+					}
+					return nil
+				})
+			}
+			if e2e.Check(t, a.prove(t, "held", held)); end == "the archive returns" {
+				a.Restart(t, a.Archives[0])
+				e2e.Eventually(t, func() error { return a.prove(t, "held", held, client.FromNode(a.Archives[0].URL)) })
+			} else if out := a.Run(t, "", "retain", "--hold", "0"); out.Code != 0 {
+				t.Fatalf("got %+v", out)
+			}
+			e2e.Eventually(t, func() error {
+				if out := a.Run(t, "", "put", "large0", "v"); out.Code != 0 {
+					return fmt.Errorf("got %+v", out)
+				}
+				return nil
+			})
+		})
 	}
-	a.moveToSmallDisk(t, p)
-	a.fillEndsTheHold(t, sync.OnceFunc(func() { leaveRoom(t, p, 256<<10) }))
+}
+
+// A sealer ends on a full disk, so these are left a little room.
+func TestSealersThatAHoldLeavesNoRoomEndIt(t *testing.T) {
+	const heldEpochs, roomBytes = 500, 400 << 10
+	a := startArchived(t)
+	short := a.Sealers[:len(a.Sealers)/2+1]
+	for _, p := range short {
+		a.moveToSmallDisk(t, p)
+	}
+	held := a.hold(t)
+	for passed := uint64(0); passed <= heldEpochs; passed += 50 {
+		a.await(t, func(epoch uint64, _ client.Archive) bool { return epoch > held+passed })
+	}
+	for _, p := range short {
+		e2e.Check(t, a.prove(t, "held", held))
+		leaveRoom(t, p, roomBytes)
+	}
+	e2e.Eventually(t, func() error {
+		if err := a.prove(t, "held", held); !errors.Is(err, client.ErrOutsideWindow) {
+			return errors.Join(fmt.Errorf("epoch %d has not left the window", held), err)
+		}
+		return nil
+	})
 }
 
 // leaveRoom fills all of p's small disk but so many bytes.
@@ -105,17 +156,4 @@ func leaveRoom(t *testing.T, p *devcluster.Process, freeBytes int64) {
 	var disk syscall.Statfs_t
 	e2e.Check(t, syscall.Statfs(dir, &disk))
 	e2e.Check(t, os.WriteFile(dir+"/ballast", make([]byte, int64(disk.Bavail)*disk.Bsize-freeBytes), 0o600))
-}
-
-func (a *archived) fillEndsTheHold(t *testing.T, fill func()) {
-	a.Archives[0].Kill()
-	held := a.putLongAgo(t, "held")
-	e2e.Check(t, a.prove(t, "held", held))
-	e2e.Eventually(t, func() error {
-		fill()
-		if err := a.prove(t, "held", held); !errors.Is(err, client.ErrOutsideWindow) {
-			return errors.Join(fmt.Errorf("epoch %d has not left the window", held), err)
-		}
-		return nil
-	})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/sim"
@@ -104,7 +103,7 @@ func TestNodesThatAHoldFillsRefusePutsUntilItEnds(t *testing.T) {
 				for i := 0; lack == wire.DiskFull && i < len(c.nodes); i++ {
 					limitDisk(c.nodes[i], 60<<20)
 				}
-				if got := c.writeUntilRefused(change); got != lack || c.epoch() < first+20 {
+				if got := c.writeUntilRefused(change); got != lack || c.epoch() < first+3*l.window {
 					t.Errorf("puts are refused as %v after %d epochs", got, c.epoch()-first)
 				}
 				c.seals(20)
