@@ -120,6 +120,7 @@ func (h diskHost) Well() bool {
 func (h diskHost) Cramped() bool { return h.n.room.Cramped() }
 
 func (h diskHost) Registry() (*wire.Status, error) { return h.n.reads.Status() }
+func (h diskHost) Scarce() (*wire.Scarce, error)   { return h.n.reads.Scarce() }
 
 // logHost is the node as its log sees it.
 type logHost struct{ n *Node }

@@ -41,6 +41,8 @@ type Host interface {
 	Cramped() bool
 	// Registry asks the sealers for the health of all shards. It is called in a job.
 	Registry() (*wire.Status, error)
+	// Scarce asks them for the epochs of the window that need this node. It is called in a job.
+	Scarce() (*wire.Scarce, error)
 }
 
 // Config describes a Watch. The store and the WAL must be open.

@@ -53,6 +53,12 @@ func (w *Watch) tickUnread() {
 	whole = whole && (u.wal == nil || now-u.since >= store.Lasting)
 	// The links keep every file that a compaction or a drop lets go, so repairs could wait for their room for ever.
 	cramped := u.folders > 0 && w.session.Informed() && w.host.Cramped()
+	var listed []uint32
+	for _, s := range w.shards.All() {
+		if s.Listed() {
+			listed = append(listed, s.Shard())
+		}
+	}
 	probe, readable, done := u.probe, false, false
 	var found []uint32
 	var err error
@@ -63,7 +69,7 @@ func (w *Watch) tickUnread() {
 		}
 		var failure error
 		if found, err = w.asides.Review(); whole || cramped {
-			done, failure = w.freeAsides(whole, former, cramped)
+			done, failure = w.freeAsides(whole, listed, former, cramped)
 		}
 		err = errors.Join(err, failure)
 	}, func() {
@@ -101,8 +107,8 @@ func (w *Watch) foundAside(numbers []uint32) {
 
 // freeAsides runs in a job, and reports whether the folders are gone. What was not read may be the last copy of any shard
 // that the node once had. So they go only if the node is whole, and the whole registry too.
-// On a cramped disk, the files of a shard go once two members hold it, and each of its pins has two copies.
-func (w *Watch) freeAsides(nodeWhole bool, former []uint32, cramped bool) (gone bool, err error) {
+// On a cramped disk, the files of a shard go once two members hold it, and its pins and the epochs of the window have two copies.
+func (w *Watch) freeAsides(nodeWhole bool, listed, former []uint32, cramped bool) (gone bool, err error) {
 	status, _ := w.host.Registry()
 	if status == nil {
 		return false, nil // No sealer leads, so nothing is known to be safe.
@@ -123,5 +129,14 @@ func (w *Watch) freeAsides(nodeWhole bool, former []uint32, cramped bool) (gone 
 	if !cramped {
 		return false, nil
 	}
-	return false, w.asides.Thin(func(shard uint32) bool { return !needed[shard] }, whole)
+	scarce, _ := w.host.Scarce()
+	if scarce == nil {
+		return false, nil
+	}
+	for _, gap := range scarce.Gaps {
+		needed[gap.Shard] = true
+	}
+	// A folder whose log of edits cannot be read does not show which of the node's shards it has.
+	others := whole && !slices.ContainsFunc(listed, func(shard uint32) bool { return needed[shard] })
+	return false, w.asides.Thin(func(shard uint32) bool { return !needed[shard] }, others)
 }
