@@ -20,9 +20,11 @@ type archived struct{ watched }
 
 const shortWindow = 4
 
-func startArchived(t *testing.T) *archived {
+func startArchived(t *testing.T) *archived { return startArchivedWith(t, devcluster.DefaultNodes) }
+
+func startArchivedWith(t *testing.T, nodes int) *archived {
 	return &archived{watched{Cluster: e2e.Start(t, func(o *devcluster.Options) {
-		o.Archives, o.Spec.WindowEpochs, o.Spec.EpochInterval = 1, shortWindow, 200*time.Millisecond
+		o.Nodes, o.Archives, o.Spec.WindowEpochs, o.Spec.EpochInterval = nodes, 1, shortWindow, 200*time.Millisecond
 	})}}
 }
 
@@ -84,25 +86,29 @@ func (a *archived) hold(t *testing.T) uint64 {
 func TestNodesOnFullDisksRefusePutsAndNameTheHold(t *testing.T) {
 	for _, end := range []string{"the archive returns", "the operator ends it"} {
 		t.Run(end, func(t *testing.T) {
-			a := startArchived(t)
+			a := startArchivedWith(t, 3) // No shard can move to a node with room.
 			for _, p := range a.Nodes {
 				a.moveToSmallDisk(t, p)
 			}
 			held := a.hold(t)
-			// Only the hold keeps the replaced values.
-			for round, full := 0, false; !full; round++ {
-				var writes []client.Write
-				for i := range 4 {
-					writes = append(writes, client.Write{Key: fmt.Append(nil, "large", i), Value: bytes.Repeat([]byte{byte(round)}, 1<<20)})
+			// Only the hold keeps the replaced values. Some room comes back whenever the nodes trim their logs.
+			round := 0
+			fill := func() {
+				for full := false; !full; round++ {
+					var writes []client.Write
+					for i := range 4 {
+						writes = append(writes, client.Write{Key: fmt.Append(nil, "large", i), Value: bytes.Repeat([]byte{byte(round)}, 1<<20)})
+					}
+					results, err := a.Client.Write(t.Context(), writes...)
+					if e2e.Check(t, errors.Join(err, a.prove(t, "held", held))); round > 200 {
+						t.Fatalf("the puts still give %+v", results[0])
+					}
+					full = results[0].Reason == client.DiskFull
 				}
-				results, err := a.Client.Write(t.Context(), writes...)
-				if e2e.Check(t, err); round > 100 {
-					t.Fatalf("400 MiB have been taken, and epoch %d gives %v", held, a.prove(t, "held", held))
-				}
-				full = results[0].Reason == client.DiskFull
 			}
 			for _, command := range [][]string{{"put", "large0", "v"}, {"import", "-"}, {"status"}} {
 				e2e.Eventually(t, func() error {
+					fill()
 					out := a.Run(t, `{"key":"large0","value":"v"}`+"\n", command...)
 					if said := out.Stdout + out.Stderr; !strings.Contains(said, "keep epochs for archive-1") || !strings.Contains(said, "retain --hold 0") {
 						return fmt.Errorf("%v gave %+v", command, out)
