@@ -107,4 +107,4 @@ A node writes its WAL anew, and puts back a deleted file that its store is writi
    A shard that has left the node need not be whole there, if its pins have two copies. If the folder stays, repair or `unpin` whatever `shardroot status` shows to be lost.
 
 The links keep old files from being freed. So a node with under 160 MiB to spare deletes a shard's files from the folder early, once two members
-hold that shard and its pins have two copies. On a file system without hard links, or without room for them, the store cannot be set aside, and the node goes on waiting.
+hold that shard, and its pins and its window have two copies. On a file system without hard links, or without room for them, the store cannot be set aside, and the node goes on waiting.

@@ -1,5 +1,7 @@
 # Who ends the hold
 
+The forecast that the first sections describe [has been deleted](#no-forecast).
+
 The window stays open for an archive that is behind. If that hold ends early, its epochs may be lost for good. If it stays when a machine needs the room, puts are refused.
 About ten bugs were in this one decision, and each fix had added a test to one of three places:
 
@@ -57,3 +59,28 @@ The run that had shown the bug was repeated once, on a busy machine: three nodes
 So this trades epochs for memory. The old program kept about half an hour of them before it passed the advised limit.
 
 A start took five times the counted memory, since it copied each step's range and kept its whole list of findings for as long as the process ran.
+
+## No forecast
+
+With every figure right, the rule still lost epochs that cannot be replaced, in order to spare puts that can be sent again.
+
+| Option | Verdict |
+|---|---|
+| End the hold only once puts are refused | It needs no forecast, but loses the same epochs a little later |
+| Never end it early | A second archive that is down would stop puts, though the first has everything. Full sealers would stop the log, which `retain` needs |
+| **Refuse puts, and end it only if running archives have its epochs, or if it would stop the log** | Chosen. Nodes no longer measure their past, which deletes about 500 lines |
+
+A node now says only that it is nearly out of room. That word ends a hold only where nothing is lost, so it may come early and needs no precision. It also still releases a former holder.
+
+The first plan had any sealer at its disk's reserve end the hold. But one full sealer of three stops nothing, and another file may have filled it. So the rest must be no majority, and the hold must take over 256 KiB and four times what is left.
+
+Memory has no measure like a disk's free space, so the store still counts the held edits. Past half of its cache the node is short of memory. If its peers have room and go on taking puts, it stops following at a quarter more.
+
+**Beside the earlier release.** A new node's word has no figures, so an old leader never ends a hold for it. A new leader takes any old node's figures for that word. An old node does not refuse puts for the hold's memory, and an old leader still ends a hold for an old node or a sealer.
+
+**Doubts.**
+
+- Deletes are still taken, and each epoch with one adds its 72 bytes for each replica. Only the hold's time bounds that.
+- A disk takes puts again only with 32 MiB more than it stopped at. A node that had less than that to spare before the hold stays short afterwards.
+- A refusal in the binary protocol has only its reason, so programs find the archive's name in the status. `put`, `txn`, `import` and a plain `PUT` name it.
+- While some nodes have room, shards move to them from those that the hold has filled. That spreads the hold, and costs copies.

@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model) who tried [the fix before](one-node-ends-the-hold.md)
-Test: `TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack`
+Test: `TestNodesThatAHoldFillsRefusePutsUntilItEnds`
 
 **How it showed.** An only archive died, and overwrites made the disks short within the next window. The hold kept 150 to 190 MiB of old values beside 49 MiB of live ones, and puts were still refused a minute later. No release had this.
 
@@ -15,3 +15,5 @@ Taking the store's size a window earlier would not do: under steady load it incl
 Beside a pin, and after a restart or repair, that is only a bound, and [the rows are counted](pinned-values-end-the-hold.md).
 
 **Cost.** Eight bytes of memory for each step, and during a hold two searches for each shard whenever the free space is measured. No format changes.
+
+The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.

@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model), by reading
-Test: `TestTheHoldEndsIfTheFilesOfItsEpochsFillANodesDisk`
+Test: `TestNodesThatAHoldFillsRefusePutsUntilItEnds`
 
 **How it showed.** In the simulation, an idle node's disk filled during a hold, and the hold did not end.
 
@@ -11,3 +11,5 @@ Test: `TestTheHoldEndsIfTheFilesOfItsEpochsFillANodesDisk`
 **Fix.** The read path notes the room that each file takes, and the node [reports it](../who-ends-the-hold.md).
 
 **Cost.** None.
+
+The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.

@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model)
-Test: `TestAnEarlyReleaseThatGivesRoomSparesTheHold`, `TestTheHoldEndsOnlyIfThatHelpsAndNothingGentlerWould`
+Test: `TestAnEarlyReleaseThatGivesRoomSparesTheHold`, `TestNoTroubleOfOneMachineEndsAHold`
 
 **How it showed.** The only archive was down, and two of a node's eight shards had moved away. Another file then made that node short of disk. The leader released it from the two shards, which ended its shortage.
 Two seconds later the leader ended the hold all the same, and the archive lost 23 epochs for good. With the fix, the same run on real processes left no gap.
@@ -14,3 +14,5 @@ Every test had one shard, so its node held nothing afterwards and was passed ove
 Without that second part, a deletion on a slow disk still ended the hold.
 
 **Cost.** If the release is not enough, the hold ends about two epochs after the deletion. A node whose deletions keep failing ends no hold.
+
+The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.

@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard`
+Test: `TestAShardIsReleasedDuringAHoldOnlyIfNoEpochIsLost`
 
 **How it showed.** The only archive was down, the nodes had outgrown their memory, and shards moved to a new node. After a pin, puts got `memory_full` for the 90 s watched. No release has this bug.
 
@@ -13,3 +13,5 @@ Test: `TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard`
 **Fix.** The node no longer judges pins. It reports the shard's size, and [the leader releases it](../who-ends-the-hold.md#a-shard-that-has-left-a-node).
 
 **Cost.** None.
+
+The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.

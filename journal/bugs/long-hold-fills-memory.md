@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestTheHoldEndsBeforeItsStepsFillANodesMemory`, `TestEditsTakeNoMoreMemoryThanIsCounted`
+Test: `TestNodesThatAHoldFillsRefusePutsUntilItEnds`, `TestEditsTakeNoMoreMemoryThanIsCounted`
 
 **How it showed.** Nodes of 128 MiB had 1,024 written shards each. After 46 minutes of a hold one had 177 MiB, and 298 MiB after a restart.
 
@@ -11,3 +11,5 @@ Test: `TestTheHoldEndsBeforeItsStepsFillANodesMemory`, `TestEditsTakeNoMoreMemor
 **Fix.** Nodes report that memory, and [the hold ends](../who-ends-the-hold.md#memory) once it is half of the store's cache. A start needs no more than a running store, and a list that has shrunk gives its room back.
 
 **Cost.** Such a node holds the window for under nine minutes, and an only archive that is down for longer has a gap.
+
+The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.

@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model)
-Test: `TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard`
+Test: `TestAShardIsReleasedDuringAHoldOnlyIfNoEpochIsLost`
 
 **How it showed.** With a pin, the only archive down and the nodes short of disk, a node joined and took over some shards. The hold ended within 14 s, no room came back, and the archive had a gap. No release has this bug.
 
@@ -13,3 +13,5 @@ Test: `TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard`
 **Cost.** None.
 
 Since format 6 a node makes no such comparison, and [the leader decides](../who-ends-the-hold.md).
+
+The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.

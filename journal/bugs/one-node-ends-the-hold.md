@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model) who tried the archives
-Test: `TestTheHoldEndsOnlyForRoomThatItHasTaken`, `TestTheHoldEndsIfItHasUsedUpAQuota`, `TestAnOutgrownNodeGetsItsMemoryBackDuringAHold`, `TestASealerEndsOnlyAHoldThatFillsItsDisk`
+Test: `TestNoTroubleOfOneMachineEndsAHold`, `TestAnOutgrownNodeGetsItsMemoryBackDuringAHold`, `TestSealersEndAHoldOnlyIfItWouldStopTheirLog`
 
 **How it showed.** An only archive was stopped. One node lacked descriptors for 40 s, or another file filled its disk for 6 s. The archive then had a gap for good, though the hold had taken under 1 MiB.
 
@@ -18,3 +18,5 @@ The first fix still let a quota, a lack of memory, or a file that grew slowly en
 Four cases of the simulation had demanded it too: a quota and a full sealer beside a hold of a few KiB, and two disks that would have stayed short without the hold. Each kind now has a case in which the hold must end, and one in which it must stay.
 
 The sealer's measure [was still wrong](sealer-ends-a-small-hold.md). Since format 6 machines report bytes, and [the leader decides](../who-ends-the-hold.md).
+
+The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.

@@ -15,7 +15,6 @@ Its WAL had the write, it could read that page, and the third member had all the
 **What failed.** Having `Head` always return a version that is not whole loses data in seeds 405, 572 and 748 of `TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles`:
 a replay onto the remains of an ended life outranks the whole one.
 
-**Cost.** By reading, that can still happen in the last resort: if no peer supplies the cut, the whole life is unread, the WAL reaches back to the ended one, and the pages that it writes are whole there.
-The node then needs a peer for the other pages. It has not been reproduced on a node.
-
-**Test.** `TestAWALIsReplayedBesideUnreadStepsIfNoPeerHasTheCut`, and the tester's script with its control.
+**Since then.** By reading, that could still happen in the last resort. The code above has gone: the store is now [set aside](../setting-aside.md) before anything is written, so a replay never touches the whole copy.
+`TestAReplayOntoTheRemainsOfAnEarlierCopyDoesNotOutrankTheWholeOne` makes that case. A shard leaves a node and returns, both peers lose their disks, and the node starts with only the first copy's edits readable.
+Its store goes back to that first copy. Once the reads come back, the shard is repaired from the folder with every write.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"os"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
-	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
 )
 
@@ -63,15 +61,7 @@ func tryBucket(ctx context.Context, url string) (*bucket.Place, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := []byte(rand.Text())
-	name := objects.Named("probe", data)
-	if _, err = store.List(ctx, ""); err == nil {
-		err = objects.Write(ctx, store, name, data)
-	}
-	if err == nil {
-		err = store.Delete(ctx, name)
-	}
-	return &place, err
+	return &place, bucket.Probe(ctx, store)
 }
 
 // bucketToJoinWith tries an invitation's bucket before that is used up. It returns nil if there is none, or an earlier run has saved it.

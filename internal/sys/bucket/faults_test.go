@@ -245,27 +245,30 @@ func TestTheEncodingIsAskedForButNotSigned(t *testing.T) {
 		r.Header.Set("Accept-Encoding", "identity,gzip(gfe)")
 		next.ServeHTTP(w, r)
 	})
-	if got, err := bucket.Probe(t.Context(), patient(t, server)); err != nil || !got.Creates {
-		t.Errorf("got %+v and %v", got, err)
-	}
+	must(t, bucket.Probe(t.Context(), patient(t, server)))
 }
 
-func TestAProbeFindsWhatAServerLacks(t *testing.T) {
+func TestAProbeRefusesAServerThatCannotHoldABackup(t *testing.T) {
 	t.Parallel()
+	listsNothing := func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if r.URL.Query().Has("list-type") {
+			r.URL.RawQuery = "prefix=nowhere"
+		}
+		server.ServeHTTP(w, r)
+	}
 	for name, c := range map[string]struct {
-		fault         buckettest.Fault
-		creates, fail bool
+		fault buckettest.Fault
+		fails bool
 	}{
-		"sound": {nil, true, false}, "hides missing keys": {buckettest.HideMissing, true, false},
-		"ignores conditions": {buckettest.IgnoreConditions, false, false}, "refuses conditions": {buckettest.RefuseConditions, false, false},
-		"is full": {buckettest.Full, false, true}, "is empty": {buckettest.Empty, false, true},
+		"is sound": {}, "hides missing keys": {fault: buckettest.HideMissing}, "refuses conditions": {fault: buckettest.RefuseConditions},
+		"is full": {buckettest.Full, true}, "says nothing": {buckettest.Empty, true}, "lists late": {listsNothing, true},
 	} {
 		server := buckettest.InMemory(t)
 		server.Inject(c.fault)
 		s := server.Client(t, "p")
 		s.Silence = 2 * time.Second
-		if got, err := bucket.Probe(t.Context(), s); got.Creates != c.creates || (err != nil) != c.fail || len(server.Objects()) > 0 {
-			t.Errorf("a server that %s gave %+v and %v, and has %d objects", name, got, err, len(server.Objects()))
+		if err := bucket.Probe(t.Context(), s); (err != nil) != c.fails || len(server.Objects()) > 0 {
+			t.Errorf("a server that %s gave %v, and has %d objects", name, err, len(server.Objects()))
 		}
 	}
 }
