@@ -165,9 +165,10 @@ func (s *Server) writeOne(x *exchange) error {
 	}
 	reply := func(status int, r wire.Result) error {
 		body := httpwire.WriteJSON{Outcome: r.Outcome.String(), Reason: r.Reason.String(), Epoch: r.Epoch, ID: httpwire.FormatID(w.ID)}
-		if r.Reason == wire.Forbidden {
+		switch r.Reason {
+		case wire.Forbidden:
 			body.Message = p.id.WhyForbidden(p.id.MayWrite(&w))
-		} else if r.Reason == wire.DiskFull || r.Reason == wire.MemoryFull {
+		case wire.DiskFull, wire.MemoryFull:
 			body.Message = httpwire.AdviceOnHold(s.cfg.Reads.HeldFor())
 		}
 		return x.sendJSON(status, body)

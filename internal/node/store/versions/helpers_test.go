@@ -10,7 +10,6 @@ var (
 	check         = storetest.Check
 	checkExcerpts = storetest.CheckExcerpts
 	churn         = storetest.Churn
-	closeAtEnd    = storetest.CloseAtEnd
 	contents      = storetest.Contents
 	copyVersion   = storetest.CopyVersion
 	filesOf       = storetest.FilesOf
