@@ -66,7 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (722)
+## Bugs: fixed (732)
 
 ### Lost data
 
@@ -85,6 +85,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
 - [A copy could go on past changes that a remote import had lost](bugs/copy-goes-on-past-a-gap.md)
 - [`watch --into` the watched registry wrote old values over new ones](bugs/copy-into-itself-undoes-writes.md)
+- [A node that was short of disk deleted the folder with the last copy of some epochs of the window](bugs/cramped-node-deletes-the-last-window.md)
 - [One broken reply lets a recovery declare a live registry lost](bugs/cut-charter-hides-a-live-cluster.md)
 - [A table whose index was damaged was deleted, even if it had the last copies](bugs/damaged-index-deletes-a-table.md)
 - [Archives that were all damaged in one shard's page list did not mend those epochs](bugs/damaged-page-lists-never-mend.md)
@@ -93,6 +94,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The drill, on the same machines, starts the old cluster again](bugs/drill-restarts-the-old-cluster.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
+- [One empty reply passed for a listing of nothing](bugs/empty-page-passes-for-a-listing.md)
 - [One empty page of a listing makes a recovery declare backed-up writes lost](bugs/empty-page-shortens-a-recovery.md)
 - [The manual's compare-and-set with curl wrote without a condition if the read gave no ETag](bugs/etag-recipe-drops-its-condition.md)
 - [An export to a URL reported success, and stayed on the local disk](bugs/export-to-a-url.md)
@@ -102,6 +104,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`remove --force` took the last copy of a pinned epoch without a word](bugs/force-remove-loses-pinned-epoch.md)
 - [`remove --force` deleted one of the only two copies of a sealed write](bugs/force-remove-then-one-disk-loses-write.md)
 - [`remove --force` took a drained node that had the only copy of a shard's latest records](bugs/force-removes-last-copy.md)
+- [A node that was short of disk or memory ended the hold, and an only archive lost those epochs](bugs/forecast-ends-the-hold.md)
 - [A former holder said that it lacked a pin which it had yet to replay or could not read, and was released with the last copy](bugs/former-holder-denies-a-pin-it-may-have.md)
 - [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
 - [The hold ended just after an early release had given the room](bugs/hold-ends-after-an-early-release.md)
@@ -145,6 +148,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)
 - [A short disk ended the hold for room that a pin keeps](bugs/pinned-values-end-the-hold.md)
 - [A pin that is copied over a pruned step counts while unread rows could spoil it](bugs/pruned-pin-counts-beside-unread-rows.md)
+- [Quiet nodes kept sealed writes from the archive for up to 8 s](bugs/quiet-nodes-keep-the-archive-waiting.md)
 - [A read error at a start made a node skip its log of rows, and then delete it](bugs/read-error-at-start-deletes-row-log.md)
 - [A read error at a start made a node skip its log of steps, and then delete it](bugs/read-error-at-start-deletes-steps.md)
 - [A read error at a start made a node delete intact tables](bugs/read-error-at-start-deletes-tables.md)
@@ -502,6 +506,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
 - [A sealer that was cut off kept `KeepersScarce` from firing](bugs/cut-off-sealer-hides-scarce-keepers.md)
+- [One reply that was cut short ended a restore](bugs/cut-read-ends-a-restore.md)
 - [A node that found its store damaged as it started repaired it without a word](bugs/damage-at-start-raises-no-alert.md)
 - [If two pins need one damaged annex, the earlier is never mended, and its node never becomes ready](bugs/damaged-annex-keeps-pin-unmended.md)
 - [One damaged `deputy.pem` fails every renewal, and `join` then retires a healthy sealer for one that cannot start](bugs/damaged-deputy-spoils-certificates.md)
@@ -510,11 +515,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With a dead archive, short disks went on refusing puts](bugs/dead-archive-keeps-disks-full.md)
 - [Transactions that waited for a dead shard delayed writes under a kept prefix](bugs/dead-partner-delays-kept-writes.md)
 - [The deletion of the last folder that was set aside could stay unsynced](bugs/deleted-folder-stays-unsynced.md)
+- [A server that denies reads of missing keys took a backup that no command could read](bugs/denied-read-hides-a-missing-key.md)
 - [A dial holds a socket for every silent address of a name](bugs/dial-holds-a-socket-for-every-address.md)
 - [A node with the advised disk ran short, and with small values could not take its records](bugs/disk-advice-too-small.md)
 - [While DNS is down, `status` and forwarded reads fail, and so does failover](bugs/dns-outage-stops-failover.md)
 - ["rack-1" and "Rack-1" were two failure domains, so one rack could hold a quorum](bugs/domain-in-two-spellings.md)
 - [A drain moved replicas out of their site when the site's other node was away for ten seconds](bugs/drain-beside-restart-shares-a-site.md)
+- [One connection that dripped stopped the backup, with no trouble named](bugs/dripping-read-stops-the-backup.md)
 - [Against sealers of an earlier release, `export` waits 30 s to pin nothing, and other commands end with `EOF`](bugs/earlier-sealers-hang-up-on-an-operator.md)
 - [A second invitation for a new machine ignored the domain of the first, so shards got two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
@@ -683,6 +690,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
 - [`credential accept` of a renewal never added a second kept prefix](bugs/renewal-misses-a-kept-prefix.md)
+- [A renewed credential was ignored if the bucket's name had a final slash](bugs/renewed-credential-is-ignored.md)
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
 - [Repairs beside a pin can lose the request ids from before a split](bugs/repair-beside-a-pin-loses-ids.md)
 - [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
@@ -719,6 +727,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An overloaded node shared its room among connections, so a publisher with eight got eight shares](bugs/shares-go-by-connection.md)
 - [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)
 - [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
+- [A server that adds to Accept-Encoding refused every signature](bugs/signed-encoding-locks-out-google.md)
 - [A few silent connections made a write port that was short of files cut a fifth of its publishers in mid-write](bugs/silent-connections-cut-publishers.md)
 - [Silent connections still cut a few publishers in mid-write, if publishers hold 97% of a write port](bugs/silent-connections-cut-the-last-publishers.md)
 - [While the first of two name servers is silent, the Go client's calls fail](bugs/silent-name-server-fails-go-calls.md)
@@ -728,6 +737,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
+- [A put that the server was still taking counted as silence](bugs/slow-put-passes-for-silence.md)
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
 - [An archive refused reads while its disk's writes hung](bugs/slow-writes-end-the-lease.md)
@@ -860,6 +870,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Leaving one cluster after a recovery](ending-the-old-cluster.md)
 - [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
+- [Failed requests to a bucket](failed-requests.md)
 - [Failover inside an epoch](failover.md)
 - [Pages of their own for favoured parts](favoured-pages.md)
 - [Feeding many caches from busy members](feeding-caches.md)

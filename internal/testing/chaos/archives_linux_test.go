@@ -86,6 +86,7 @@ func (a *archived) hold(t *testing.T) uint64 {
 func TestNodesOnFullDisksRefusePutsAndNameTheHold(t *testing.T) {
 	for _, end := range []string{"the archive returns", "the operator ends it"} {
 		t.Run(end, func(t *testing.T) {
+			t.Parallel()
 			a := startArchivedWith(t, 3) // No shard can move to a node with room.
 			for _, p := range a.Nodes {
 				a.moveToSmallDisk(t, p)
