@@ -59,20 +59,20 @@ func TestIdleEpochsOutlastTheDisk(t *testing.T) {
 	m.proves(0, w.epoch()-1)
 }
 
-// A pickyBucket fails the requests for some objects.
-type pickyBucket struct {
+// A refusingBucket fails the requests for some objects.
+type refusingBucket struct {
 	bucket.Store
 	refusesPut, refusesRead func(name string) bool
 }
 
-func (b *pickyBucket) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+func (b *refusingBucket) Put(ctx context.Context, name string, body io.ReadSeeker) error {
 	if b.refusesPut != nil && b.refusesPut(name) {
 		return bucket.ErrRefused
 	}
 	return b.Store.Put(ctx, name, body)
 }
 
-func (b *pickyBucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+func (b *refusingBucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	if b.refusesRead != nil && b.refusesRead(name) {
 		return nil, bucket.ErrRefused
 	}
@@ -82,7 +82,7 @@ func (b *pickyBucket) Open(ctx context.Context, name string) (io.ReadCloser, err
 func TestANewBucketGetsThePartsThatWentToTheOld(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, readstest.Options{})
-	old := &pickyBucket{Store: newQuickBucket(), refusesPut: func(name string) bool { return strings.Contains(name, "/segments/") }}
+	old := &refusingBucket{Store: newQuickBucket(), refusesPut: func(name string) bool { return strings.Contains(name, "/segments/") }}
 	m := w.joinWith(old, wire.KeyRange{}).start()
 	w.sealLarge()
 	w.sealRandom(2)
@@ -105,7 +105,7 @@ func TestANewBucketGetsThePartsThatWentToTheOld(t *testing.T) {
 func TestASegmentThatFailsLeavesNoHoleInTheBucket(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, readstest.Options{})
-	store := &pickyBucket{Store: newQuickBucket(), refusesPut: func(name string) bool { return strings.Contains(name, "/segments/0000000000000000-") }}
+	store := &refusingBucket{Store: newQuickBucket(), refusesPut: func(name string) bool { return strings.Contains(name, "/segments/0000000000000000-") }}
 	m := w.joinWith(store, wire.KeyRange{}).start()
 	for range 4 { // Two of these fill a segment.
 		w.seal(readstest.Put("a", noise(w.epoch(), 900_000)), readstest.Put("b", noise(w.epoch(), 900_000)), readstest.Put("c", noise(w.epoch(), 900_000)))
@@ -142,7 +142,7 @@ func TestAScrubGoesOnAfterAnObjectThatFails(t *testing.T) {
 	t.Parallel()
 	var fails atomic.Bool
 	w := newWorld(t, readstest.Options{})
-	store := &pickyBucket{Store: newQuickBucket(), refusesRead: func(name string) bool {
+	store := &refusingBucket{Store: newQuickBucket(), refusesRead: func(name string) bool {
 		return fails.Load() && strings.Contains(name, "/segments/0000000000000000-")
 	}}
 	m := w.joinWith(store, wire.KeyRange{}).start()
