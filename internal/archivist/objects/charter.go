@@ -47,23 +47,48 @@ func (s *Shelf) readCharter(ctx context.Context, path string) (*wire.SignedChart
 	return signed, nil
 }
 
+// A checkedCharter has been signed by most sealers. Its two lists only grow, whereas it may be newer than its epoch.
+type checkedCharter struct {
+	*wire.SignedCharter
+	path                     string
+	successions, revocations int
+}
+
+func checkCharter(signed *wire.SignedCharter, key *verify.RegistryKey) (*checkedCharter, error) {
+	charter, err := signed.Check(key)
+	if err == nil {
+		key, err = verify.ParseRegistryKey(charter.RegistryKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &checkedCharter{SignedCharter: signed, successions: len(key.Successions()), revocations: len(charter.Revoked)}, nil
+}
+
+func compareCharters(a, b *checkedCharter) int {
+	return cmp.Or(cmp.Compare(a.successions, b.successions), cmp.Compare(a.revocations, b.revocations), cmp.Compare(a.Epoch, b.Epoch))
+}
+
 // soundCharter returns the newest that most sealers have signed, or nil. fault says why that is not the newest of all.
-// checked has some that need not be read again, by their paths.
-func (s *Shelf) soundCharter(ctx context.Context, key *verify.RegistryKey, checked map[string]*wire.SignedCharter) (_ *wire.SignedCharter, path string, fault, _ error) {
+// known has some that need not be read again.
+func (s *Shelf) soundCharter(ctx context.Context, key *verify.RegistryKey, known []*checkedCharter) (_ *checkedCharter, fault, _ error) {
 	paths, err := s.charters(ctx)
 	for left := paths; err == nil && len(left) > 0; {
-		path, left = left[len(left)-1], left[:len(left)-1]
-		if signed := checked[path]; signed != nil {
-			return signed, path, fault, nil
+		path := left[len(left)-1]
+		left = left[:len(left)-1]
+		if i := slices.IndexFunc(known, func(c *checkedCharter) bool { return c.path == path }); i >= 0 {
+			return known[i], fault, nil
 		}
 		signed, failed := s.readCharter(ctx, path)
 		if failed == nil {
-			if _, failed = signed.Check(key); failed == nil {
-				return signed, path, fault, nil
+			checked, err := checkCharter(signed, key)
+			if err == nil {
+				checked.path = path
+				return checked, fault, nil
 			}
-			failed = fmt.Errorf("%v/%s: %w: %w", s.Home(), path, ErrDamaged, failed)
+			failed = fmt.Errorf("%v/%s: %w: %w", s.Home(), path, ErrDamaged, err)
 		} else if !isLoss(failed, local) {
-			return nil, "", nil, failed
+			return nil, nil, failed
 		} else if errors.Is(failed, fs.ErrNotExist) { // Its archive may have replaced it since the listing.
 			before := paths
 			if paths, err = s.charters(ctx); !slices.Equal(paths, before) {
@@ -73,26 +98,16 @@ func (s *Shelf) soundCharter(ctx context.Context, key *verify.RegistryKey, check
 		}
 		fault = cmp.Or(fault, failed)
 	}
-	return nil, "", cmp.Or(fault, fmt.Errorf("%v/%s has no charter: %w", s.Home(), s.prefix, fs.ErrNotExist)), err
+	return nil, cmp.Or(fault, fmt.Errorf("%v/%s has no charter: %w", s.Home(), s.prefix, fs.ErrNotExist)), err
 }
 
 // Charter returns the newest, if most sealers have signed it. The error wraps fs.ErrNotExist if there is none.
 func (s *Shelf) Charter(ctx context.Context, key *verify.RegistryKey) (*wire.SignedCharter, error) {
-	signed, _, fault, err := s.soundCharter(ctx, key, nil)
+	checked, fault, err := s.soundCharter(ctx, key, nil)
 	if err = cmp.Or(err, fault); err != nil {
 		return nil, err
 	}
-	return signed, nil
-}
-
-// openCharter returns the text of one that has been checked, and the key in it.
-func openCharter(signed *wire.SignedCharter) (*wire.Charter, *verify.RegistryKey, error) {
-	charter := new(wire.Charter)
-	if err := codec.Decode(signed.Text, charter); err != nil {
-		return nil, nil, err
-	}
-	key, err := verify.ParseRegistryKey(charter.RegistryKey)
-	return charter, key, err
+	return checked.SignedCharter, nil
 }
 
 // keptCharters lets a reader who has listed the newest still read it after the next has been stored.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -32,7 +31,7 @@ type surveyor struct {
 	// latest has the latest run of each archive.
 	latest []*tally
 
-	charters    map[string]*wire.SignedCharter // by path
+	charters    []*checkedCharter
 	blocks      wire.EpochSet
 	keyComplete bool
 }
@@ -334,11 +333,14 @@ func (v *surveyor) listKey(ctx context.Context, f *Findings) error {
 
 // findCharter looks only at the last root log, which begins with the charter of its hand-over.
 func (v *surveyor) findCharter(ctx context.Context, shelves []*Shelf, f *Findings) error {
-	key, read := v.q.Key, map[string]*wire.SignedCharter{}
-	var all []*wire.SignedCharter
+	key := v.q.Key
+	var all []*checkedCharter
 	if logs := v.logs(); len(logs) > 1 {
 		if first, _, err := Handover(ctx, v.store, key, logs[len(logs)-2]); err == nil && verify.LogOf(first.Epoch) == key.Log() {
-			all = append(all, first)
+			checked, err := checkCharter(first, key)
+			if all = append(all, checked); err != nil {
+				return err
+			}
 		} else if err != nil && !isLoss(err, local) {
 			return err
 		}
@@ -347,33 +349,27 @@ func (v *surveyor) findCharter(ctx context.Context, shelves []*Shelf, f *Finding
 		if shelf.log != key.Log() {
 			continue
 		}
-		signed, path, fault, err := shelf.soundCharter(ctx, key, v.charters)
+		checked, fault, err := shelf.soundCharter(ctx, key, v.charters)
 		if err != nil {
 			return err
-		} else if signed != nil {
-			all, read[path] = append(all, signed), signed
+		} else if checked != nil {
+			all = append(all, checked)
 		}
 		hasRuns := slices.ContainsFunc(v.latest, func(t *tally) bool { return t.run.shelf.prefix == shelf.prefix })
 		if fault != nil && (hasRuns || !errors.Is(fault, fs.ErrNotExist)) {
 			f.CharterFaults = append(f.CharterFaults, fault)
 		}
 	}
-	v.charters = read
-	var best [3]uint64
-	for _, signed := range all {
-		charter, own, err := openCharter(signed)
-		if err != nil {
-			return fmt.Errorf("%v: %w", v.store, err)
-		}
-		// These lists only grow, whereas a charter may be newer than its epoch.
-		known := len(own.Successions())
-		if rank := [...]uint64{uint64(known), uint64(len(charter.Revoked)), signed.Epoch}; slices.Compare(rank[:], best[:]) >= 0 {
-			best, f.Charter, f.CharterEnd = rank, signed, signed.Epoch+charterSlack+1
-			if known < len(key.Successions()) {
-				f.CharterEnd = min(f.CharterEnd, key.Successions()[known].Epoch)
-			}
-		}
-		f.Reach = max(f.Reach, signed.Epoch)
+	if v.charters = all; len(all) == 0 {
+		return nil
+	}
+	for _, c := range all {
+		f.Reach = max(f.Reach, c.Epoch)
+	}
+	slices.SortStableFunc(all, compareCharters)
+	newest := all[len(all)-1]
+	if f.Charter, f.CharterEnd = newest.SignedCharter, newest.Epoch+charterSlack+1; newest.successions < len(key.Successions()) {
+		f.CharterEnd = min(f.CharterEnd, key.Successions()[newest.successions].Epoch)
 	}
 	return nil
 }
