@@ -41,12 +41,14 @@ func (a *Archive) query() objects.Query {
 
 // keepSurveying makes one survey for each report.
 func (a *Archive) keepSurveying(ctx context.Context) {
-	listedAt, warnings := time.Now(), newWarnings()
+	listedAt, rest, warnings := time.Now(), scrubRest, newWarnings()
 	a.persist(ctx, "the survey", func() error {
 		defer nudge(a.backups.surveyed)
-		if time.Since(listedAt) > scrubRest {
-			listedAt = time.Now()
-			a.shelf.Doubt()
+		if time.Since(listedAt) > rest {
+			if a.shelf.Doubt(); rest < scrubRest {
+				a.recheck()
+			}
+			listedAt, rest = time.Now(), min(4*rest, scrubRest)
 		}
 		alarms := a.backups.alarms.Load()
 		for _, v := range a.library.All() {
@@ -67,6 +69,9 @@ func (a *Archive) keepSurveying(ctx context.Context) {
 		}
 		if before != nil && (now.end < before.end || !now.whole && (before.whole || before.alarms != now.alarms)) {
 			a.recheck()
+		}
+		if before != nil && now.end < before.end { // Whatever has taken objects may still be at it.
+			listedAt, rest = time.Now(), wire.ReportEpochs*a.cfg.Settings.EpochInterval
 		}
 		if len(f.LackedRoots) > 0 {
 			nudge(a.backups.roots)
