@@ -219,3 +219,23 @@ func TestARootThatTheSealersLackKeepsNoBackupFromBeingWhole(t *testing.T) {
 	})
 	w.joinWith(newQuickBucket(), wire.KeyRange{}).start().backsUp()
 }
+
+func TestABucketThatIsEmptiedSlowlyIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
+	m := w.joinWith(store, wire.KeyRange{}).start()
+	m.backsUp()
+	for _, kind := range []string{"/segments/", "/key/"} {
+		names := namesWith(w.objectsIn(store), kind)
+		store.full.Store(true)
+		for _, name := range names {
+			w.must(store.Delete(t.Context(), name))
+		}
+		if kind == "/segments/" {
+			w.eventually("the loss is reported", func() bool { return m.reported().Backup.End == 0 })
+		}
+		store.full.Store(false)
+		w.eventually(kind+" is back", func() bool { return len(namesWith(w.objectsIn(store), kind)) > 0 })
+		m.isBackedUp()
+	}
+}
