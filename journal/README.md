@@ -66,7 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (732)
+## Bugs: fixed (743)
 
 ### Lost data
 
@@ -92,6 +92,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A damaged volume was deleted for the disk budget, or for a copy that lacked more](bugs/damaged-volume-deleted-too-soon.md)
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [The drill, on the same machines, starts the old cluster again](bugs/drill-restarts-the-old-cluster.md)
+- [One empty reply to a listing made an archive delete its backup](bugs/empty-listing-deletes-the-backup.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
 - [One empty reply passed for a listing of nothing](bugs/empty-page-passes-for-a-listing.md)
@@ -110,6 +111,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The hold ended just after an early release had given the room](bugs/hold-ends-after-an-early-release.md)
 - [The hold ended for a shard that could not be released](bugs/hold-ends-for-a-shard-that-stays.md)
 - [Members whose stores were behind could make an archive give up a shard](bugs/holders-deny-a-cut-that-is-coming.md)
+- [A quiet archive came back from its bucket with a gap](bugs/idle-epochs-go-with-the-disk.md)
 - [`import` applied the deletes of `watch --keys-only`, and none of its puts](bugs/import-applies-deletes-without-puts.md)
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
@@ -141,6 +143,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose shards had outgrown its memory copied no pins](bugs/outgrown-node-copies-no-pins.md)
 - [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
 - [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
+- [After `set-bucket`, a backup that lacked objects counted as whole](bugs/parts-stay-in-the-old-bucket.md)
 - [A paused sealer could be replaced while it had the last copy of a slice of the opening key](bugs/paused-sealer-is-replaced.md)
 - [`pin` counts a new learner as a copy](bugs/pin-counts-a-new-learner.md)
 - [A node whose store could not be read at its start copied an old pin, which then outranked and deleted the last copy of the shard](bugs/pin-outranks-unread-shard.md)
@@ -149,6 +152,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A short disk ended the hold for room that a pin keeps](bugs/pinned-values-end-the-hold.md)
 - [A pin that is copied over a pruned step counts while unread rows could spoil it](bugs/pruned-pin-counts-beside-unread-rows.md)
 - [Quiet nodes kept sealed writes from the archive for up to 8 s](bugs/quiet-nodes-keep-the-archive-waiting.md)
+- [An archive whose keys were quiet made a recovery lose up to a minute of the others' writes](bugs/quiet-range-shortens-a-recovery.md)
 - [A read error at a start made a node skip its log of rows, and then delete it](bugs/read-error-at-start-deletes-row-log.md)
 - [A read error at a start made a node skip its log of steps, and then delete it](bugs/read-error-at-start-deletes-steps.md)
 - [A read error at a start made a node delete intact tables](bugs/read-error-at-start-deletes-tables.md)
@@ -275,6 +279,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
 - [Two copies of a recovery's folders both start, and give an epoch two roots](bugs/recovered-folders-start-twice.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
+- [`verify-export` now and then called a sound, live backup incomplete](bugs/rehearsal-fails-on-a-sound-backup.md)
 - [A restarted `watch --into` did not outwait the killed run's writes](bugs/restarted-copy-waits-too-little.md)
 - [After a restore, clients reported bad signatures](bugs/restore-looks-like-a-forgery.md)
 - [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
@@ -502,6 +507,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
+- [An archive that died while it sent a backlog left a hole, which a recovery took for damage](bugs/crash-leaves-a-hole-in-the-bucket.md)
 - [A thousand readers of many keys took a node or an archive to twice its budget](bugs/crowd-of-large-reads-passes-budget.md)
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
@@ -557,6 +563,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)
 - [A full node seemed to have unlimited room after a silence](bugs/full-node-looks-roomy.md)
 - [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
+- [An archive stopped backing up the root log before its disk was full](bugs/fullish-archive-stops-backing-up-roots.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
 - [An unread file of steps stays after the node says that it goes](bugs/given-up-steps-stay.md)
@@ -635,6 +642,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With four of five sealers paused, nodes refused half of the requests that one sealer can answer](bugs/nodes-keep-asking-silent-sealers.md)
 - [`invite` takes `127.4` or `127.0.0.04` for a new host](bugs/odd-address-counts-as-a-new-host.md)
 - [With a config from before `keep-history`, a range's delete stopped part of the way](bugs/old-config-stops-a-range-delete.md)
+- [An archive that started from an old copy of its disk kept purged values](bugs/old-disk-misses-a-purge.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
@@ -715,6 +723,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pod is evicted beside one whose sealer is down](bugs/roll-evicts-beside-a-full-pod.md)
 - [A rollback never replaces two pods that cannot start](bugs/roll-never-ends-a-bad-update.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
+- [One object that failed to be read hid the damage of all after it](bugs/scrub-ends-at-the-first-failure.md)
 - [While sealing stalled, attestations took sealers far past their budget](bugs/sealer-backlog-passes-memory.md)
 - [A sealer went on after a failed fsync while it mended its old roots](bugs/sealer-outlives-failed-sync-of-a-mend.md)
 - [Sealers outgrew a small budget, and service collapsed with no fault](bugs/sealer-passes-its-budget.md)
@@ -742,6 +751,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
 - [An archive refused reads while its disk's writes hung](bugs/slow-writes-end-the-lease.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
+- [A bucket that was emptied slowly was mended only in part](bugs/slowly-emptied-bucket-stays-unmended.md)
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
 - [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
@@ -791,6 +801,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
 - [Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory](bugs/two-small-nodes-copy-a-pin-past-memory.md)
 - [A node's probe, and the shares of the opening key, took two spellings of a host for two machines](bugs/two-spellings-hide-a-shared-machine.md)
+- [One sealer's wrong root could replace the backup's good ones](bugs/unchecked-roots-replace-good-blocks.md)
 - [A sealer's volume that was not mounted kept the machine's nodes from starting](bugs/unmounted-sealer-volume-stops-the-machine.md)
 - [A sealer does not start if its `deputy.pem` cannot be opened](bugs/unopenable-deputy-stops-a-sealer.md)
 - [A node that has restarted a few times keeps its primaries for minutes after clients can no longer reach it](bugs/unreachable-node-waits-out-a-handback-gap.md)

@@ -239,3 +239,21 @@ func TestABucketThatIsEmptiedSlowlyIsFilledAgain(t *testing.T) {
 		m.isBackedUp()
 	}
 }
+
+func TestAnArchiveWithAnOldDiskStillPurges(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
+	m := w.joinWith(store, wire.KeyRange{}).start()
+	w.seal(readstest.Put("a", noise("secret", 40)))
+	w.seal(wire.Write{Key: []byte("a"), Delete: true})
+	w.sealRandom(4)
+	m.backsUp()
+	old := m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	w.purge(4)
+	m.sealUntil("has reported the purge", func(r *wire.ArchiveInfo) bool { return r.Expired == 4 })
+	m.halt()
+	m.fs = old
+	m.start().sealUntil("has no volume with purged epochs", func(*wire.ArchiveInfo) bool {
+		return m.library.Find(1) == nil && !hasNoise(w.objectsIn(store), "secret")
+	})
+}

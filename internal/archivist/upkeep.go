@@ -71,7 +71,10 @@ func (a *Archive) newUpkeep() *upkeep {
 	last := d.Find(a.cfg.Self)
 	saved, ok := a.savedLimits()
 	u := &upkeep{Archive: a, filler: &filler{Archive: a}, startedAt: d.Epoch, limits: saved, saved: saved}
-	if u.expired = max(u.expired, last.Expired); last.Oldest > last.Expired {
+	if last.Expired > u.expired { // This disk is older than the last report, and may have missed a purge.
+		u.expired, u.purged = last.Expired, last.Expired
+	}
+	if last.Oldest > last.Expired {
 		u.floor = max(u.floor, last.Oldest)
 	}
 	if !ok && last.OverBudget && a.end() > 0 {
