@@ -16,10 +16,10 @@ func adviceOnHold(archives []client.Archive) string {
 	var names []string
 	for _, archive := range archives {
 		if archive.HoldsWindow {
-			names = append(names, archive.Name)
+			names = append(names, inline([]byte(archive.Name)))
 		}
 	}
-	return inline([]byte(httpwire.AdviceOnHold(names)))
+	return httpwire.AdviceOnHold(names)
 }
 
 func describeHold(archives []client.Archive) string {
