@@ -73,6 +73,8 @@ type Config struct {
 	Dir, ObjectsDir string
 	// Bucket, unless nil, is where the objects go from there.
 	Bucket bucket.Store
+	// LeftBuckets are those that the archive had before.
+	LeftBuckets []bucket.Store
 	// VolumeBytes, unless zero, is the least that a volume takes before the next is begun.
 	VolumeBytes int64
 

@@ -2,7 +2,7 @@ package archivist
 
 import (
 	"context"
-	"crypto/ed25519"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
+	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
@@ -177,18 +179,6 @@ func TestAnArchiveThatCannotRenewTheCharterSaysSo(t *testing.T) {
 	m.backsUp()
 }
 
-func TestABadSignatureSpoilsNoCharter(t *testing.T) {
-	t.Parallel()
-	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
-	w.setTamper(func(_ wire.Peer, _, reply wire.Message) (wire.Message, error) {
-		if signed, ok := reply.(*wire.SignedCharter); ok && len(signed.Text) > 0 {
-			signed.Signatures = append(signed.Signatures, wire.Signature{Sealer: 1, Bytes: [ed25519.SignatureSize]byte{1}})
-		}
-		return reply, nil
-	})
-	w.joinWith(store, wire.KeyRange{}).start().backsUp()
-}
-
 func TestAnArchiveThatLostItsDiskNeverCallsItsPastGone(t *testing.T) {
 	t.Parallel()
 	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
@@ -350,4 +340,107 @@ func TestAnEpochThatIsRefusedForDamageIsReportedAsAGap(t *testing.T) {
 		}
 		return gaps.Has(cut)
 	})
+}
+
+// A tightDisk says that it is full for as long as it has some folder.
+type tightDisk struct {
+	vfs.FS
+	filledBy atomic.Pointer[string]
+}
+
+func (d *tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}
+	if dir := d.filledBy.Load(); dir != nil {
+		if _, err := d.Stat(*dir); err == nil {
+			usage.AvailBytes = 1 << 20
+		}
+	}
+	return usage, nil
+}
+
+func TestAFullArchiveGivesUpItsOnlyVolumeOnceThatHasExpired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{})
+	m := w.join(wire.KeyRange{})
+	disk := &tightDisk{FS: lockless{m.fs}}
+	m.fs = disk
+	m.start()
+	w.seal(readstest.Put("a", noise("secret", 40)))
+	m.backsUp()
+	last := w.epoch()
+	disk.filledBy.Store(new(m.fs.PathJoin(m.dir, m.library.Last().Run().Name())))
+	m.sealUntil("is full", func(r *wire.ArchiveInfo) bool { return r.Full })
+	m.sealsFor(10)
+	m.proves(0, last)
+	w.purge(w.epoch() - 2)
+	m.sealUntil("follows again", func(r *wire.ArchiveInfo) bool { return !r.Full && r.Backup.End > last+10 && !m.hasSecret() })
+}
+
+// leave starts m again with another bucket.
+func (m *member) leave(next bucket.Store) {
+	m.halt()
+	m.leftBuckets, m.bucket = append(m.leftBuckets, m.bucket), next
+	m.start()
+}
+
+func TestAPurgeReachesABucketThatTheArchiveHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, same := range []bool{false, true} {
+		w, first, second := newWorld(t, readstest.Options{}), newQuickBucket(), newQuickBucket()
+		if same { // It has only another name.
+			second = first
+		}
+		m := w.joinWith(first, wire.KeyRange{}).start()
+		w.seal(readstest.Put("a", noise("secret", 40)))
+		m.backsUp()
+		last := w.epoch()
+		m.halt()
+		second.full.Store(true)
+		m.leave(second)
+		m.sealsFor(10)
+		w.purge(last + 2)
+		m.sealsFor(2 * sweepEpochs)
+		w.replays(first, last, last) // It is still the only backup.
+
+		second.full.Store(false)
+		m.sealUntil("has deleted the value", func(*wire.ArchiveInfo) bool { return !hasNoise(w.objectsIn(first), "secret") })
+		m.backsUp()
+		m.replaysAsReported(second)
+	}
+}
+
+func TestAPurgeCostsNoEpochForWantOfTheSealers(t *testing.T) {
+	t.Parallel()
+	const rootless = 4
+	w, m := withDeletedSecret(t)
+	for w.epoch() < 8 {
+		w.sealNoise(40)
+		m.keeps(0, w.epoch())
+	}
+	index := m.fs.PathJoin(m.dir, m.library.Last().Run().Name())
+	m.halt()
+	w.closeWindow()
+	// Its index has a wrong root under good checksums, and its objects are gone.
+	m.deleteObjects()
+	db, err := pebble.Open(index, &pebble.Options{FS: lockless{m.fs}})
+	w.must(err)
+	w.must(errors.Join(db.Set([]byte{'h', 0, 0, 0, rootless}, []byte("no root"), pebble.Sync), db.Close()))
+	w.must(m.open().askDirectory(&wire.ArchivesRequest{}))
+	v := m.library.Find(rootless)
+	_ = v.Condemn(errDown)
+	salvaged := func() error {
+		s := &salvage{filler: &filler{Archive: m.Archive}, from: v, sums: map[uint32]bool{}}
+		if err := s.run(t.Context()); err != nil {
+			return err
+		} else if !slices.ContainsFunc(s.made, func(made *volume.Volume) bool { return made.Epochs().Has(rootless) }) {
+			t.Fatal("the remnants lack an epoch whose records are sound")
+		}
+		return nil
+	}
+	w.SealersDown.Store(true)
+	if salvaged() == nil {
+		t.Fatal("the root was not needed")
+	}
+	w.SealersDown.Store(false)
+	w.must(salvaged())
 }

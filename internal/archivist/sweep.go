@@ -29,7 +29,9 @@ type sweeper struct {
 	listedAt time.Time
 	// needed says that the last sweep had to keep a run.
 	needed bool
-	notes  *rate.Sometimes
+	// leftPurged is the epoch before which the buckets that the archive has left are known to have nothing.
+	leftPurged uint64
+	notes      *rate.Sometimes
 }
 
 func (a *Archive) newSweeper() *sweeper { return &sweeper{Archive: a, notes: newWarnings()} }
@@ -65,7 +67,9 @@ func (s *sweeper) sweep(ctx context.Context) error {
 	for _, run := range spare {
 		failure = errors.Join(failure, s.discardOwn(ctx, run))
 	}
-	return errors.Join(failure, s.sweepStrays(ctx))
+	failure = errors.Join(failure, s.sweepStrays(ctx))
+	s.sweepLeft(ctx)
+	return failure
 }
 
 // adoptOwn gives a volume to each of this archive's runs that needs one, and returns the others that have none.

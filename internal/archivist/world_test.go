@@ -66,6 +66,7 @@ type member struct {
 	fs          vfs.FS
 	dir         string
 	bucket      bucket.Store
+	leftBuckets []bucket.Store
 	volumeBytes int64
 	memoryBytes int64
 	lost        []wire.Peer
@@ -216,7 +217,7 @@ func (m *member) openUnleased() *member {
 	m.located.Clear()
 	a, err := Open(Config{
 		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: disk, Dir: m.dir, ObjectsDir: m.objectsDir(), Bucket: m.bucket, VolumeBytes: m.volumeBytes,
-		MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: logLevel})),
+		LeftBuckets: m.leftBuckets, MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: logLevel})),
 		Call: func(to wire.Peer, request wire.Message) (wire.Message, error) {
 			_, asksStatement := request.(*wire.StatementRequest)
 			if _, located := m.located.Load(to); asksStatement && !located && !to.IsSealer() {

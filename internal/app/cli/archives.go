@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/hex"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 func init() {
@@ -173,4 +175,21 @@ func (a *app) warnOfBareKeys(archives []client.Archive) {
 		a.warn("%s: NOT backed up with the others, so the backup is not whole, and the registry cannot be recovered from it",
 			a.describeKeys(hex.EncodeToString(keys.Lo), hex.EncodeToString(keys.Hi)))
 	}
+}
+
+// invitedBucketFile lies beside the config, and has the bucket of the last archive that was invited with one.
+const invitedBucketFile = "invited-bucket"
+
+// compareBucket points out a slip in an invitation's bucket. Otherwise it would show only once that archive's backup is never whole.
+func (a *app) compareBucket(url string) {
+	config, err := a.configPath()
+	if err != nil {
+		return
+	}
+	path, url := filepath.Join(filepath.Dir(config), invitedBucketFile), strings.TrimSuffix(url, "/")
+	if last, err := userfile.ReadText(path); err == nil && strings.TrimSpace(string(last)) != url {
+		a.warn("the last archive was invited with %s, and this one with %s; a recovery reads one place, which must have every key",
+			strings.TrimSpace(string(last)), url)
+	}
+	_ = userfile.Replace(path, []byte(url+"\n"), 0o600) // The folder may be read-only.
 }

@@ -98,7 +98,9 @@ func inviteCommand(a *app) *cobra.Command {
 			if err != nil {
 				return operatorError(err)
 			}
-			invitation.Bucket = bucketURL
+			if invitation.Bucket = bucketURL; bucketURL != "" {
+				a.compareBucket(bucketURL)
+			}
 			return a.print(map[string]any{"invitation": invitation.String(), "url": place.URL, "expires": expires}, "%v", invitation)
 		},
 	})

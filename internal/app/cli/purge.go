@@ -23,7 +23,7 @@ import (
 
 const (
 	// datingTimeout bounds the search of the roots, without which a retention is set all the same.
-	datingTimeout = 5 * time.Second
+	datingTimeout = 15 * time.Second
 	// clocksAgree is how far the newest root may be dated ahead of this machine's clock, for its date to be believed.
 	clocksAgree = 10 * time.Second
 	// longestPurge is the longest retention that goes by the roots' times alone. So it is the most that wrong dates can cost.

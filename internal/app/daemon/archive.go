@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -45,6 +46,21 @@ func (p *process) openBucket() (bucket.Store, error) {
 	})
 }
 
+// openLeftBuckets stops no start, since the archive does its work without those.
+func (p *process) openLeftBuckets() (stores []bucket.Store) {
+	places, failure := p.LeftBuckets()
+	for _, place := range places {
+		store, err := bucket.NewS3(place, nil)
+		if failure = errors.Join(failure, err); err == nil {
+			stores = append(stores, store)
+		}
+	}
+	if failure != nil {
+		p.Log.Error("no purge will reach a bucket that this archive has left", "err", failure)
+	}
+	return stores
+}
+
 func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handler, error) {
 	data := p.Path(registry.DataDir)
 	keys, err := p.env.key.Open(ctx, vfs.Default, filepath.Join(data, registry.KeyDir), p.ManifestHash)
@@ -58,7 +74,7 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 	disk := newTimedDisk(vfs.Default, data)
 	a, err := archivist.Open(archivist.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, FS: disk, Dir: filepath.Join(data, volumesDir),
-		ObjectsDir: filepath.Join(data, objectsDir), Bucket: store,
+		ObjectsDir: filepath.Join(data, objectsDir), Bucket: store, LeftBuckets: p.openLeftBuckets(),
 		MemoryBytes: p.liveBytes(), Cores: p.Cores, Files: openfiles.Node().StoreFiles, Log: p.Log,
 		Call: p.env.Call, Learn: p.env.Learn, Sealers: p.gate.seats.Seats, Fail: p.env.Fail, Fits: p.archiveFits,
 		Lost: p.Lost, Uptime: p.env.Uptime, HandedOver: func(key *verify.RegistryKey) { p.tellOfHandover(ctx, key) },
