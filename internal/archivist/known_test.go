@@ -14,6 +14,7 @@ func TestAWriteThatIsLostTwiceComesBackFromTheNextCopy(t *testing.T) {
 	const lost = 4
 	w := newWorld(t, readstest.Options{PageRecords: 4})
 	m := w.joinKillable()
+	w.seal(readstest.Put("zz", "kept"))
 	last := m.losesForGood(lost)
 	m.start().copies(last, "z")
 	m.sealUntil("has copied all anew", func(r *wire.ArchiveInfo) bool { return r.Complete().Has(last + 1) })
