@@ -10,4 +10,4 @@ Test: `TestALostTableAndAnObjectCutShortCostNoOtherShard`, `TestACopyGoesOnBeyon
 
 The copy also never went on without a shard that a damaged volume claimed to have, and gave up at the first fault in an expired epoch. Small volumes hid both, since readers were served by a replay.
 
-**Fix.** [Objects are made of pieces, and the copy bridges lost epochs](../buckets.md#beyond-a-lost-epoch). A shard that has lost a write in every copy still cannot be proven from then to the volume's end.
+**Fix.** [Objects are made of pieces, and the copy bridges lost epochs](../buckets.md#beyond-a-lost-epoch). A shard that has lost a write in every copy [still cannot be proven](twice-lost-write-costs-its-shard.md) from then to the volume's end.

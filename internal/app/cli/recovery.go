@@ -100,5 +100,8 @@ func (a *app) listRecoveryKeys(cmd *cobra.Command) error {
 		text = fmt.Sprintf("%s\na restore takes %d of these %d; the archives have %sbacked that up, with every revocation",
 			strings.Join(keys, "\n"), needed, len(keys), map[bool]string{false: "NOT "}[roster.Chartered])
 	}
+	if some := roster.Archives.BackingUp(); roster.Chartered && len(keys) > 0 && !some[0].Backup.InBucket {
+		a.warn("no archive has a bucket, so the backup is only on their own disks")
+	}
 	return a.print(map[string]any{"keys": keys, "needed": needed, "backed_up": roster.Chartered}, "%s", text)
 }
