@@ -3,7 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (16)
+## Bugs: open (17)
+
+### Lost data
+
+- [A write that an only archive loses twice costs its shard up to the next full copy](bugs/twice-lost-write-costs-its-shard.md)
 
 ### Broken promise
 
@@ -66,7 +70,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (743)
+## Bugs: fixed (759)
 
 ### Lost data
 
@@ -101,6 +105,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An export to a URL reported success, and stayed on the local disk](bugs/export-to-a-url.md)
 - [A feed's import applied a line twice, and undid a later write](bugs/feed-applies-a-line-twice.md)
 - [Sealers that returned from their first folders voted at once, and a confirmed pin was lost although an intact disk had it](bugs/first-folders-vote-away-a-pin.md)
+- [After `set-bucket`, nothing said that the past was still being sent](bugs/first-upload-passes-as-finished.md)
 - [One flipped bit cost a page if no peer had it, where v0.1.0 lost nothing](bugs/flipped-bit-costs-a-page.md)
 - [`remove --force` took the last copy of a pinned epoch without a word](bugs/force-remove-loses-pinned-epoch.md)
 - [`remove --force` deleted one of the only two copies of a sealed write](bugs/force-remove-then-one-disk-loses-write.md)
@@ -130,6 +135,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [A pinned shard that had left a short node ended the hold, and freed nothing](bugs/moved-pinned-shard-ends-the-hold.md)
+- [If the only archive lost its keys with its disk, its past was never served again](bugs/new-archive-ignores-the-bucket.md)
 - [A sound table is deleted in place of a damaged one](bugs/new-table-is-deleted-with-a-wreck.md)
 - [With offbeats, a small hold could end though another file was what filled the disk](bugs/offbeats-end-a-hold-for-another-file.md)
 - [The old sealers never stop if the bucket missed their last succession](bugs/old-cluster-outlives-a-missed-succession.md)
@@ -151,6 +157,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)
 - [A short disk ended the hold for room that a pin keeps](bugs/pinned-values-end-the-hold.md)
 - [A pin that is copied over a pruned step counts while unread rows could spoil it](bugs/pruned-pin-counts-beside-unread-rows.md)
+- [A purge while one range's archive was down deleted the last whole backup](bugs/purge-deletes-the-last-whole-backup.md)
+- [A purge could delete a provable epoch because the sealers were away](bugs/purge-takes-silent-sealers-for-damage.md)
 - [Quiet nodes kept sealed writes from the archive for up to 8 s](bugs/quiet-nodes-keep-the-archive-waiting.md)
 - [An archive whose keys were quiet made a recovery lose up to a minute of the others' writes](bugs/quiet-range-shortens-a-recovery.md)
 - [A read error at a start made a node skip its log of rows, and then delete it](bugs/read-error-at-start-deletes-row-log.md)
@@ -171,6 +179,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`ready` stops waiting for the last copy of the proof window when the node that has it restarts or pauses](bugs/ready-passes-beside-a-silent-holder.md)
 - [`ready` passes on a former holder whose new disk leaves one copy of the proof window](bugs/ready-passes-on-a-former-holder.md)
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
+- [After its bucket was made anew, an archive reported a backup that was not there](bugs/recreated-bucket-passes-as-whole.md)
 - [After a refused transaction, an export could not bring back a shard that nobody had written](bugs/refused-transaction-spoils-export.md)
 - [A rehearsal passes a backup that has lost its root log](bugs/rehearsal-passes-without-the-root-log.md)
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
@@ -188,6 +197,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
 - [An archive that returned within its hold ended that hold](bugs/returning-archive-ends-its-hold.md)
+- [An archive's old machine came back, and the bucket lost the whole backup](bugs/returning-archive-wipes-the-bucket.md)
 - [Two members that had each lost a rewritten page did not mend each other once the old rows were freed](bugs/rewritten-pages-never-mend.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
@@ -198,6 +208,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [A pin that was copied beside unread rows and unread steps counted as a copy, and could go bad when they came back](bugs/skipped-pin-beside-unread-steps.md)
 - [A split that its members learn of only from a leaving node loses its upper half](bugs/split-by-hearsay-loses-upper-half.md)
+- [An archive that could not renew the charter reported a sound backup](bugs/stale-charter-is-not-reported.md)
 - [Repeating the manual's start loop destroyed the keys of sealers that had been replaced on their own machines](bugs/start-loop-destroys-successors.md)
 - [Unpacking the first folders again reset every sealer's log unnoticed, and the registry did not return from its next restart](bugs/start-loop-twice-resets-sealers.md)
 - [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
@@ -209,6 +220,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two archives on one machine counted as two copies](bugs/two-archives-on-one-machine.md)
 - [Two exports to one prefix both say ok, and leave a mix of two epochs](bugs/two-exports-mix-in-a-bucket.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
+- [A backup that no recovery could use was called whole, and revocations were called backed up](bugs/two-prefixes-look-backed-up.md)
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
 - [A volume that could not be read at an archive's start counted as gone](bugs/unopened-volume-counts-as-gone.md)
 - [When failed reads come back, a node can delete the newer of its two copies of a shard](bugs/unread-copy-outranks-a-later-one.md)
@@ -276,6 +288,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a small registry, old disks on all sealers and one emptied node could give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
 - [A maintenance page counted as a forged proof, and ended a watch](bugs/proxy-replies-pass-for-a-nodes.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
+- [An archive that started from its bucket first had its past signed as gone](bugs/rebuilt-archive-calls-its-past-gone.md)
 - [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
 - [Two copies of a recovery's folders both start, and give an epoch two roots](bugs/recovered-folders-start-twice.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
@@ -389,6 +402,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced](bugs/first-folder-waits-on-roll-call.md)
 - [The first shard sealed nothing for 8 s when its split just missed a seal](bugs/first-shard-stalls-in-a-split.md)
 - [Sealers that return from first folders elect each other, and never take the last whole log if it comes late](bugs/founding-logs-outvote-the-last-log.md)
+- [A full archive could not free its disk, whatever the retention](bugs/full-archive-never-frees-itself.md)
 - [Nobody can copy a shard from nodes whose disks filled during a write, so it is never made anew](bugs/full-members-keep-the-last-cut.md)
 - [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
@@ -496,6 +510,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
+- [After a bulk delete, `retain --disk` was not kept](bugs/budget-after-a-bulk-delete.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Bursts of writes kept a small hold from ending before it had filled a disk](bugs/bursts-hide-a-hold-that-fills-a-disk.md)
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
@@ -616,6 +631,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md)
 - [A pin that was made after idle shards had moved kept the hold, and puts were refused](bugs/later-pin-keeps-the-hold.md)
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
+- [Purged values stayed for ever in a bucket that an archive had left](bugs/left-bucket-keeps-purged-values.md)
 - [Idle connections of publishers got every write over 16 KiB refused](bugs/light-writers-shut-out-large-values.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
 - [While an archive was down, nodes grew past their memory budget](bugs/long-hold-fills-memory.md)
@@ -653,6 +669,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
+- [A backup on the archive's own disk was called backed up](bugs/own-disk-passes-for-a-backup.md)
 - [Under a rate, a range's delete with an old config never got past a run of versions](bugs/paced-delete-stops-at-versions.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
 - [An archive that lacks a shard in some epoch can never be removed](bugs/partial-epochs-block-removal.md)
@@ -674,6 +691,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a power cut, a watch's file could fail every import](bugs/power-cut-spoils-a-watchs-file.md)
 - [A dishonest primary could let through only the transactions that are appealed](bugs/primary-offers-only-appeals.md)
 - [A Node.js program with a wrong clock ended in the middle of its first write](bugs/publisher-exits-while-it-waits.md)
+- [The manual's purge did nothing if the roots had paused in that minute](bugs/purge-after-a-pause-keeps-the-value.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
@@ -694,9 +712,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`/readyz` turned 503 on every node once the sealers stopped, so a load balancer dropped nodes that still served reads](bugs/readyz-fails-without-sealers.md)
 - [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
 - [A shard without a quorum took up to 55 s to refuse a client that had connections to it](bugs/refusal-waits-for-a-silent-node.md)
+- [An epoch that was refused for damage was not reported as a gap](bugs/refused-epoch-is-no-gap.md)
 - [Refused writes pass a publisher's rate](bugs/refused-writes-pass-the-rate.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
+- [If only some keys were archived, a removed archive's objects were never deleted](bugs/removed-range-archive-keeps-purged-values.md)
 - [`credential accept` of a renewal never added a second kept prefix](bugs/renewal-misses-a-kept-prefix.md)
 - [A renewed credential was ignored if the bucket's name had a final slash](bugs/renewed-credential-is-ignored.md)
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
@@ -835,6 +855,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The whole system against v0.1.0](against-v0.1.0.md)
 - [Backups that do not read their disks](aids.md)
 - [Appeals against a primary that ignores a write](appeals.md)
+- [What an archive reports, deletes and borrows](archive-reports.md)
 - [Archives](archive.md)
 - [Promises that changed since b9282241, and text that disagreed](audit-of-the-promises.md)
 - [Which changed fault tests were eased](audit-of-the-tests.md)

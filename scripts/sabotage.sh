@@ -852,7 +852,7 @@ guard "the reading back of an object" internal/archivist TestARealBucketsFaultsC
 	internal/archivist/objects/shelf.go '_, err := Read(ctx, store, path)' 'var err error'
 
 guard "the last whole backup" internal/archivist TestExpiryReachesTheObjectsOnlyBehindAWholeSnapshot \
-	internal/archivist/sweep.go 'unlisted == nil && a.canDoWithout(x, due)' 'unlisted == nil'
+	internal/archivist/objects/discard.go 'return v.replaces(ctx, id, due, f.CharterEnd, shared)' 'return nil'
 
 guard "the check of a replay" internal/archivist TestNoObjectIsBelieved \
 	internal/tools/backup/replay.go 'data[0].Bytes() != r.shards.Find(shard.Number).Data' 'false'

@@ -111,7 +111,7 @@ func (t *tally) update(ctx context.Context, own *Shelf) error {
 	next.stored, next.complete, next.end = t.stored.Within(before), t.complete.Within(before), 0
 	next.add(names, own)
 	// A listing takes many requests. It misses some segments if they are joined meanwhile, and the new one is on a page that has been read.
-	for hole := uint64(wire.NoEpoch); next.unbrokenEnd() < next.end && next.unbrokenEnd() != hole; next.add(names, own) {
+	for hole := wire.NoEpoch; next.unbrokenEnd() < next.end && next.unbrokenEnd() != hole; next.add(names, own) {
 		hole = next.unbrokenEnd()
 		if names, err = t.run.segmentsHaving(ctx, hole); err != nil {
 			return err
