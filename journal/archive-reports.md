@@ -34,6 +34,11 @@ A run is borrowed only for epochs at which the lenders and the running archives 
 
 **Doubts.** A removed archive's keys are read from its first table, so they may be a little too wide. If one range's past begins later than another's, the longer run cannot be replayed from its start, and only its last 32 MiB before the common epoch can be bridged. That case was not run.
 
+## Copying from the bucket
+
+An archive that had lost its disk took 105 s to serve an epoch again, behind a link of 100 Mbit/s and with 400 MB to read. It sent its copy and read that back meanwhile, and the first scrub read the old run too.
+The copy now waits in the outbox while the bucket has those epochs anyhow, and twice its size is free. The first scrub leaves damaged volumes out. The cost is that disk, and as many bytes cross the link later.
+
 ## A purge after a pause
 
 | Option | Outcome |

@@ -145,7 +145,9 @@ func (a *Archive) tend(ctx context.Context, v *volume.Volume) {
 
 // tendOnce sends a volume's outbox, and does a bounded piece of its other work. It reports whether more is left.
 func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume, listedAt *time.Time) (more bool, _ error) {
-	if v != a.library.Last() {
+	if a.mayWait(v) {
+		return false, nil
+	} else if v != a.library.Last() {
 		select {
 		case a.backups.older <- struct{}{}:
 			defer func() { <-a.backups.older }()
@@ -172,6 +174,16 @@ func (a *Archive) tendOnce(ctx context.Context, v *volume.Volume, listedAt *time
 		return true, v.Export(ctx)
 	}
 	return run.Pack(ctx, a.lostObject)
+}
+
+// mayWait reports whether v is a copy in the making of epochs that the bucket has. Readers wait for that copy, and to send it
+// and read it back meanwhile would take two thirds of the link. So it stays in the outbox until it ends, or room gets short.
+func (a *Archive) mayWait(v *volume.Volume) bool {
+	has := v.Epochs()
+	return v.BeingWritten() && v != a.library.Last() && a.shelf.HasBucket() && a.library.HasRoomFor(2*v.Bytes()) &&
+		slices.ContainsFunc(a.library.All(), func(from *volume.Volume) bool {
+			return from.Damaged() && from.Epochs().Has(has.First) && from.Run().Extent().HomeEnd > has.End
+		})
 }
 
 // awaitBackup returns once a new volume's first epoch is at home, or cannot get there now.

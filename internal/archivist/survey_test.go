@@ -3,6 +3,7 @@ package archivist
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -443,4 +444,51 @@ func TestAPurgeCostsNoEpochForWantOfTheSealers(t *testing.T) {
 	}
 	w.SealersDown.Store(false)
 	w.must(salvaged())
+}
+
+// A watchedBucket calls a function before each read.
+type watchedBucket struct {
+	bucket.Store
+	reads func(name string)
+}
+
+func (b watchedBucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	b.reads(name)
+	return b.Store.Open(ctx, name)
+}
+
+func TestARebuiltArchiveCopiesItsPastBeforeItSendsTheCopy(t *testing.T) {
+	t.Parallel()
+	const late = 15
+	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
+	m := w.joinWith(store, wire.KeyRange{}).start()
+	for w.epoch() < late+5 {
+		m.backsUp()
+	}
+	last, old := w.epoch(), m.library.Last().Run().Name()
+	m.halt()
+	w.seal()
+	w.closeWindow()
+	var gate sync.RWMutex
+	gate.Lock()
+	open := sync.OnceFunc(gate.Unlock)
+	defer open()
+	m.fs, m.bucket = &tightDisk{FS: lockless{vfs.NewMem()}}, watchedBucket{store, func(name string) {
+		if strings.Contains(name, fmt.Sprintf("%s/segments/%016d", old, late)) {
+			gate.RLock()
+			defer gate.RUnlock()
+		}
+	}}
+	m.start().sealUntil("has copied the first epochs", func(*wire.ArchiveInfo) bool { return m.sound(late-1) != nil })
+	m.sealsFor(5)
+	copied := m.sound(0).Run().Name()
+	if sent := namesWith(w.objectsIn(store), copied); len(sent) > 0 {
+		t.Errorf("it has sent %d objects of the copy meanwhile", len(sent))
+	}
+	open()
+	m.sealUntil("has replaced the old run", func(r *wire.ArchiveInfo) bool {
+		return r.Backup.Trouble == 0 && len(namesWith(w.objectsIn(store), old)) == 0
+	})
+	m.halt()
+	w.replays(store, 0, last)
 }

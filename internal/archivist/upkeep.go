@@ -181,7 +181,8 @@ func (a *Archive) scrub(ctx context.Context) {
 			return err == nil
 		}
 		for _, v := range slices.DeleteFunc(all, a.isBorrowed) {
-			if !scrubObjects(v) {
+			// After a start, the filler is reading a damaged volume's objects in any case.
+			if (rest != firstScrubAfter || !v.Damaged()) && !scrubObjects(v) {
 				failed = append(failed, v)
 			}
 			a.scrubVolume(ctx, v)

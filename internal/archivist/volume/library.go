@@ -272,6 +272,12 @@ func (s *Library) Room() error {
 	return nil
 }
 
+// HasRoomFor reports whether so many bytes are known to be free, beside twice the reserve.
+func (s *Library) HasRoomFor(bytes int64) bool {
+	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+	return err == nil && usage.AvailBytes > 2*reserveOf(usage)+uint64(bytes)
+}
+
 func reserveOf(disk vfs.DiskUsage) uint64 { return min(reserveBytes, disk.TotalBytes/reserveShare) }
 
 // RoomToCatchUp returns ErrFull while only new epochs may be added to the objects' home.
