@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -41,7 +42,7 @@ func (e *DeleteError) Error() string {
 	return text
 }
 
-// DeleteRange proves the keys that q asks for at the next epoch, and deletes each record unless somebody has changed or deleted it
+// DeleteRange proves the keys that q asks for at an epoch that is sealed after the call began, and deletes each record unless somebody has changed or deleted it
 // since. Those are counted as kept. It is not atomic: after an error the counts are of what was decided until then,
 // and another call deletes what the range holds by then. It stops if its epoch leaves the proof window before all keys are listed.
 func (c *Client) DeleteRange(ctx context.Context, q verify.Question) (deleted, kept int, err error) {
@@ -68,15 +69,30 @@ func (c *Client) DeleteEach(ctx context.Context, q verify.Question, decided func
 	d := &deletion{client: c, decided: decided, groupKeys: min(deleteGroupKeys, cmp.Or(c.WriteRate(), deleteGroupKeys))}
 	d.groups.SetLimit(deleteGroupsAtOnce)
 	q.KeysOnly = true
-	// A cache or a node that is cut off may call an old root the latest. The next has all that was acknowledged before.
-	root, err := c.Root(ctx)
+	epoch, err := c.fence(ctx, q.Start)
 	if err == nil {
-		root, err = c.Root(ctx, MinEpoch(root.Epoch+1))
-	}
-	if err == nil {
-		err = d.scan(ctx, q, root.Epoch)
+		err = d.scan(ctx, q, epoch)
 	}
 	return cmp.Or(d.groups.Wait(), err)
+}
+
+// fence returns an epoch that was sealed after the call began. A cache or a node that is cut off may call any recent
+// root the latest, so that is the one which decides a delete whose condition no value meets. Its key is near start.
+func (c *Client) fence(ctx context.Context, start []byte) (uint64, error) {
+	key, _, _ := bytes.Cut(start[:min(len(start), kept.MaxKeyBytes)], []byte{0})
+	if len(key) == 0 {
+		key = []byte{1}
+	}
+	if id := c.rights.id; len(id.Prefixes) > 0 && !id.MayWrite(&wire.Write{Key: key}) {
+		key = id.Prefixes[0]
+	}
+	results, err := c.Write(ctx, Write{Key: key, Delete: true, IfValueHash: new([32]byte)})
+	if err != nil {
+		return 0, err
+	} else if !isDecided(results[0]) {
+		return 0, &DeleteError{key, results[0]}
+	}
+	return results[0].Epoch, nil
 }
 
 // A deletion is one call of DeleteEach.

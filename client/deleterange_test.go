@@ -13,9 +13,13 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// A fake seals only when it is written, so it looks like a site that is cut off.
+func isFence(w wire.Write) bool { return w.Condition == wire.IfValueHash && w.ValueHash == wire.Hash{} }
+
+// A site that is cut off answers reads, and seals nothing.
 func TestARangeDeleteNeedsARootAfterItsListing(t *testing.T) {
-	c := newFake(t, nil).client(client.Options{ReadTimeout: time.Second})
+	f := newFake(t, nil)
+	f.setAll(faults{write: answer(wire.Refused, wire.NoQuorum)})
+	c := f.client(client.Options{ReadTimeout: time.Second, WritePatience: -1})
 	if _, _, err := c.DeleteRange(t.Context(), verify.Prefix([]byte("a/"))); err == nil {
 		t.Error("a listing that may be minutes old was taken for the range")
 	}
@@ -43,14 +47,21 @@ func TestRootAtGoesPastSeveralOldRoots(t *testing.T) {
 
 func TestARangeDeleteTakesWhatAnOldLatestRootLacks(t *testing.T) {
 	f := newFake(t, nil)
-	// The record's epoch is shown only to one who asks past the first.
-	show := sync.OnceFunc(func() { f.put(map[string]string{"a/1": "v"}) })
-	f.setAll(faults{intercept: func(r *http.Request) *httpwire.Error {
-		if r.URL.Query().Get("min_epoch") > "1" {
+	// Readers are shown one epoch after the first, as a cache may. The record's is later, and only a write must come after it.
+	next := sync.OnceFunc(func() { f.put(nil) })
+	show := sync.OnceFunc(func() { f.records["a/1"] = "v" })
+	f.setAll(faults{
+		intercept: func(r *http.Request) *httpwire.Error {
+			if r.URL.Query().Get("min_epoch") > "1" {
+				next()
+			}
+			return nil
+		},
+		write: func(_ []wire.Write, apply func() []wire.Result) []wire.Result {
 			show()
-		}
-		return nil
-	}})
+			return apply()
+		},
+	})
 	if deleted, _, err := f.client(client.Options{}).DeleteRange(t.Context(), verify.Prefix([]byte("a/"))); deleted != 1 || err != nil {
 		t.Errorf("got %d deleted and %v, want one", deleted, err)
 	}
@@ -58,24 +69,15 @@ func TestARangeDeleteTakesWhatAnOldLatestRootLacks(t *testing.T) {
 
 func version(key string) string { return string(kept.Stamp{Epoch: 1}.Of([]byte(key))) }
 
-// sealOnDemand returns an intercept that seals one more epoch once a read waits for it.
-func (f *fake) sealOnDemand() func(*http.Request) *httpwire.Error {
-	next := sync.OnceFunc(func() { f.put(nil) })
-	return func(r *http.Request) *httpwire.Error {
-		if r.URL.Query().Get("min_epoch") > "1" {
-			next()
-		}
-		return nil
-	}
-}
-
 // The TypeScript client has the same case, in js/test/history.test.js.
 func TestARangeDeleteLeavesVersionsThatItsConfigDoesNotKnowOf(t *testing.T) {
 	for refused, wantEnd := range map[string]bool{version("a/kept"): true, "a/other\x00": false} {
 		f := newFake(t, map[string]string{"a/kept": "v", refused: "v", version("a/plain"): "v"})
 		f.setAll(faults{
-			intercept: f.sealOnDemand(),
-			write: func(writes []wire.Write, _ func() []wire.Result) (results []wire.Result) {
+			write: func(writes []wire.Write, apply func() []wire.Result) (results []wire.Result) {
+				if isFence(writes[0]) {
+					return apply()
+				}
 				for i := range writes {
 					if results = append(results, wire.Result{Outcome: wire.Sealed}); string(writes[i].Key) == refused {
 						results[i] = wire.Result{Outcome: wire.Refused, Reason: wire.BadInput}
@@ -95,7 +97,6 @@ func TestARangeDeleteLeavesVersionsThatItsConfigDoesNotKnowOf(t *testing.T) {
 func TestARangeDeleteOutlastsVersionsThatUseUpItsRate(t *testing.T) {
 	f := newFake(t, map[string]string{version("a/gone"): "v", "a/live": "v"})
 	f.setAll(faults{
-		intercept: f.sealOnDemand(),
 		write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
 			if len(writes) == 1 {
 				return apply()

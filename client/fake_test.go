@@ -351,7 +351,7 @@ func (n *fakeNode) apply(writes []wire.Write) (results []wire.Result) {
 		case repeated:
 		case w.Proof.Group.Deadline < n.beat:
 			result = refusal(wire.Expired)
-		case w.Condition == wire.IfAbsent && present:
+		case w.Condition == wire.IfAbsent && present, isFence(w):
 			result = n.decide(w.Key, w.Fingerprint(), refusal(wire.ConditionFailed))
 		default:
 			if n.records[string(w.Key)] = string(w.Value); w.Delete {

@@ -1,11 +1,12 @@
 // Deletes a range: proves its keys and hashes, and sends a conditional delete for each.
 
 import type { RangeAnswer } from "./answers.js";
-import { type BytesOrText, toBytes } from "./bytes.js";
+import { type BytesOrText, compare, toBytes } from "./bytes.js";
 import type { Client, Proven } from "./client.js";
-import { stampOf } from "./history.js";
+import { MAX_KEPT_KEY_BYTES, stampOf } from "./history.js";
 import { type Kinds, parseOptions } from "./options.js";
 import type { Write, WriteResult } from "./publisher.js";
+import type { Rights } from "./rights.js";
 import { claims } from "./verdict.js";
 
 /** Several groups are under way, since each waits for a seal. */
@@ -49,11 +50,9 @@ export class DeleteStoppedError extends Error {
 const RANGE: Kinds<DeletedRange> = { prefix: "bytes!", start: "bytes!", end: "bytes!" };
 
 /** Yields the deletes of one epoch's records in groups. It lists far ahead of them, since they may outlast the proof window. */
-async function* deletesOf(client: Client, { prefix, start, end }: Required<DeletedRange>, groupKeys: number): AsyncGenerator<Write[]> {
+async function* deletesOf(client: Client, { prefix, start, end }: Required<DeletedRange>, epoch: number, groupKeys: number): AsyncGenerator<Write[]> {
   const listed: Write[][] = [];
   const weigh = (writes: Write[]) => writes.reduce((bytes, { key }) => bytes + key.length + DELETE_OVERHEAD_BYTES, 0);
-  // A cache or a node that is cut off may call an old root the latest. The next has all that was acknowledged before.
-  const { epoch } = await client.root({ minEpoch: (await client.root()).epoch + 1 });
   let [listedBytes, next]: [number, BytesOrText | undefined] = [0, start];
   try {
     while (next !== undefined) {
@@ -74,18 +73,34 @@ async function* deletesOf(client: Client, { prefix, start, end }: Required<Delet
   yield* listed;
 }
 
+type Send = (writes: Write[]) => Promise<WriteResult[]>;
+
+/**
+ * Returns an epoch that was sealed after the call began. A cache or a node that is cut off may call any recent
+ * root the latest, so that is the one which decides a delete whose condition no value meets. Its key is near `start`.
+ */
+async function fence(write: Send, start: Uint8Array, rights: Rights): Promise<number> {
+  const near = start.subarray(0, Math.min(MAX_KEPT_KEY_BYTES, [...start, 0].indexOf(0)));
+  const key = rights.coveredKey(near.length > 0 ? near : Uint8Array.of(1));
+  const [result] = await write([{ key, delete: true, ifValueHash: new Uint8Array(32) }]) as [WriteResult];
+  if (!claims(result) || result.epoch === undefined) throw new DeleteError(key, result, { deleted: 0, kept: 0 });
+  return result.epoch;
+}
+
 /** See `Publisher.deleteRange`. */
-export async function deleteRange(client: Client, write: (writes: Write[]) => Promise<WriteResult[]>, range: DeletedRange, writesPerSecond: number): Promise<Deletion> {
+export async function deleteRange(client: Client, write: Send, range: DeletedRange, rights: Rights): Promise<Deletion> {
+  const { writesPerSecond } = rights;
   const bounds = parseOptions(range, RANGE);
-  // These are copies, since the caller may change its bytes while the next root is awaited.
+  // These are copies, since the caller may change its bytes while the fence is awaited.
   const [prefix, start, end] = [toBytes(bounds.prefix ?? ""), toBytes(bounds.start ?? ""), toBytes(bounds.end ?? "")];
   if (prefix.length + end.length === 0) throw new RangeError("a range to delete needs an end, or a prefix that is not empty");
   const mostKeys = Math.min(GROUP_KEYS * GROUPS_AT_ONCE, BURST_SECONDS * writesPerSecond);
   const limit = Math.min(GROUP_KEYS, writesPerSecond);
+  const epoch = await fence(write, compare(start, prefix) > 0 ? start : prefix, rights);
   const counts = { deleted: 0, kept: 0 };
   const [groups, errors]: [Promise<unknown>[], unknown[]] = [[], []];
   try {
-    for await (const writes of deletesOf(client, { prefix, start, end }, limit)) {
+    for await (const writes of deletesOf(client, { prefix, start, end }, epoch, limit)) {
       groups.push(write(writes).then((results) => {
         for (const [i, { key }] of writes.entries()) {
           const result = results[i] as WriteResult;

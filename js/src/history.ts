@@ -9,7 +9,7 @@ import { parseList, parseOptions } from "./options.js";
 
 export const MAX_KEPT_PREFIXES = 64;
 const SUFFIX_BYTES = 11;
-const MAX_KEPT_KEY_BYTES = MAX_KEY_BYTES - SUFFIX_BYTES;
+export const MAX_KEPT_KEY_BYTES = MAX_KEY_BYTES - SUFFIX_BYTES;
 
 /** A prefix whose history is kept, as the `history` of a client config lists it. */
 export interface KeptPrefix {

@@ -173,7 +173,7 @@ export class Publisher {
    */
   deleteRange(range: DeletedRange): Promise<Deletion> {
     const bulk = { decidedAt: -Infinity };
-    return deleteRange(this.client, (writes) => this.send(writes, bulk), range, this.rights.writesPerSecond);
+    return deleteRange(this.client, (writes) => this.send(writes, bulk), range, this.rights);
   }
 
   /**

@@ -40,6 +40,11 @@ export class Rights {
     return detail === undefined ? undefined : { outcome: "refused", reason: "forbidden", detail };
   }
 
+  /** Returns a key if the credential's prefixes cover it, and otherwise one that they do. */
+  coveredKey(key: Uint8Array): Uint8Array {
+    return this.prefixes.some((prefix) => covers(prefix, key)) ? key : this.prefixes[0] ?? key;
+  }
+
   /** Says why nodes may have forbidden a write that the certificate allows. */
   whyForbidden(): string {
     return this.expiry() ?? `the certificate of ${this.name} allows this, so it has probably been revoked`;

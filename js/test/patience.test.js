@@ -48,11 +48,15 @@ test("a range's delete outlasts versions that use up its rate", async (t) => {
   let requests = 0;
   t.mock.method(performance, "now", () => now() + requests * 40_000);
   // Each request has the rate for one delete, and they take longer together than one's patience.
-  const { log, publisher } = await scripted(t, (log, response, { count }) => {
+  let fenced = false;
+  const { publisher } = await scripted(t, (log, response, { count }) => {
+    if (!fenced) {
+      fenced = true;
+      return seal(log);
+    }
     if (++requests === keys.length) return seal(log);
     response.end(Buffer.concat([frameOf({ outcome: "refused", reason: "bad_input" }, [0]), frameOf(limited, [...Array(count).keys()].slice(1))]));
   }, { patienceMs: 60_000 });
-  t.mock.method(publisher.client, "root", async () => ({ epoch: log.headers.length - 1 }), { times: 2 });
   t.mock.method(publisher.client, "range", async () => ({ records: keys.map((key) => ({ key: Buffer.from(key), valueHash: Buffer.alloc(32) })) }));
   assert.deepEqual(await publisher.deleteRange({ end: "z" }), { deleted: 1, kept: 0 });
 });

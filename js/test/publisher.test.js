@@ -142,6 +142,16 @@ test("a range is deleted, but for what has changed since it was read", async (t)
   await assert.rejects(publisher.deleteRange({ prefix: "b/" }), { name: "DeleteError", message: /forbidden/ });
 });
 
+test("a range's delete takes what was acknowledged before it, though a cache shows old roots", async (t) => {
+  const first = await publisher.client.root();
+  const second = await publisher.client.root({ minEpoch: first.epoch + 1 });
+  await cluster.command(["put", "ad/theirs", "1"]);
+  const root = publisher.client.root.bind(publisher.client);
+  t.mock.method(publisher.client, "root", (options) => (options?.minEpoch > second.epoch ? root(options) : Promise.resolve(options?.minEpoch ? second : first)));
+  assert.deepEqual(await publisher.deleteRange({ prefix: "ad/" }), { deleted: 1, kept: 0 });
+  assert.deepEqual(await publisher.deleteRange({ start: "0", end: "1" }), { deleted: 0, kept: 0 });
+});
+
 test("a range's delete that cannot list the rest tells what it has done", async (t) => {
   await publisher.write(Array.from({ length: 4001 }, (_, i) => ({ key: `ac/${i}`, value: "v" })));
   t.mock.method(publisher.client, "range").mock.mockImplementationOnce(() => Promise.reject(new Error("outside_window")), 1);
