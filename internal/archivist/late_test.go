@@ -152,6 +152,32 @@ func TestARestartStillAwaitsAShardThatHasMergedWithOneThatCameSooner(t *testing.
 	m.proves(0, w.epoch())
 }
 
+func TestARestartStillAwaitsAShardThatANewArchiveHasNeverHad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{Nodes: 3, PageRecords: 4, Starts: []string{"", "h", "o"}})
+	w.sealInEach()
+	var back atomic.Bool
+	w.silence(false, func(shard uint32) bool { return shard == 0 && !back.Load() })
+	m := w.joinWith(nil, wire.KeyRange{}).start()
+	goOn := func() {
+		for range 8 {
+			w.sealInEach()
+			w.eventually("it has gone on", func() bool { return m.end() >= w.epoch() })
+		}
+	}
+	goOn()
+	first := m.library.Last().Epochs().First
+	m.kill()
+	m.start()
+	goOn()
+	if held := m.heldFrom(); held != first {
+		t.Fatalf("it holds the window from epoch %d, want %d", held, first)
+	}
+	back.Store(true)
+	m.keeps(first, w.epoch())
+	m.proves(first, w.epoch())
+}
+
 // One shard comes late while another stays lacked, so the objects' names cannot show what is missing.
 func TestAPowerCutWhileAShardComesLateLosesNothing(t *testing.T) {
 	t.Parallel()

@@ -122,21 +122,23 @@ type Absence struct {
 	Since uint64
 }
 
-// Absences returns those that began with an epoch or later, after one that had some of their keys. The earliest come first.
-func (v *Volume) Absences(from uint64) (all []Absence, _ error) {
+// Absences returns those that began with an epoch or later. The earliest come first.
+func (v *Volume) Absences(from uint64) (all []Absence, err error) {
 	var later objects.Table // the shards whose keys every epoch lacks, from the one after this on
 	for epoch, last := v.Epochs().End-1, v.Epochs().End-1; epoch == last && v.Partial().Has(last) || len(later) > 0; epoch-- {
-		table, err := v.table(epoch)
-		if err != nil {
-			return nil, err
+		var table objects.Table // Before the volume's first epoch, nothing is lacked.
+		if epoch+1 != v.first {
+			if table, err = v.table(epoch); err != nil {
+				return nil, err
+			}
 		}
-		absent := slices.DeleteFunc(table, func(s objects.Shard) bool { return !s.Lacked || epoch < last && !covers(later, &s) })
+		absent := slices.DeleteFunc(table, func(s objects.Shard) bool { return !s.Lacked || epoch != last && !covers(later, &s) })
 		for i := range later {
 			if s := &later[i]; len(absent.Over(s.Lo, s.Hi)) != 1 || !covers(absent, s) {
 				all = append(all, Absence{wire.KeyRange{Lo: s.Lo, Hi: s.Hi}, epoch + 1})
 			}
 		}
-		if later = absent; epoch == v.first || epoch < from {
+		if later = absent; epoch+1 == v.first || epoch < from {
 			break
 		}
 	}
