@@ -106,14 +106,23 @@ func (w *writer) afford(due []*pending, at time.Duration) []*pending {
 	if len(repeats) == 0 {
 		return due
 	}
+	// While some are held, all wait for the same draw. The writes that came back first would otherwise take every turn.
+	if drawAt := time.Duration(w.drawAt.Load()); at < drawAt {
+		for _, p := range repeats {
+			p.onTrial = false
+		}
+		w.resendAt(repeats, drawAt)
+		return due
+	}
 	// A shard that stays down must not get every turn, but a write's last chance comes before another's next.
-	rand.Shuffle(len(repeats), func(i, j int) { repeats[i], repeats[j] = repeats[j], repeats[i] })
 	paid, date, last := w.client.asker.Retries.TakeUpTo(len(repeats), retry.Repeat, at), w.statements.Date(), 0
 	for i, p := range repeats {
 		if !p.mayWait(w.client.options.WritePatience, date, at) {
 			repeats[last], repeats[i], last = p, repeats[last], last+1
 		}
 	}
+	drawByShard(repeats[:last], paid, t)
+	drawByShard(repeats[last:], paid-last, t)
 	due = append(due, repeats[:paid]...)
 	var held []*pending
 	for i := paid; i < len(repeats); i++ {
@@ -133,12 +142,31 @@ func (w *writer) afford(due []*pending, at time.Duration) []*pending {
 		w.mu.Unlock()
 	}
 	if len(held) > 0 {
+		w.drawAt.Store(int64(at + heldDelay))
 		w.resendAt(held, at+heldDelay)
 	}
 	if len(ended) > 0 {
 		go w.finish(ended)
 	}
 	return due
+}
+
+// drawByShard moves n writes to the front. It draws among their shards, so each has the same chance however many writes it has.
+func drawByShard(writes []*pending, n int, t *routing.Table) {
+	if n <= 0 || n >= len(writes) {
+		return
+	}
+	shuffle := func(s []*pending) { rand.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] }) }
+	shuffle(writes)
+	// Each shard's first write moves up. Turns beyond those fall to any.
+	firsts, seen := 0, map[uint32]bool{}
+	for i, p := range writes {
+		if shard := p.routeIn(t).Shard; !seen[shard] {
+			writes[firsts], writes[i], seen[shard] = p, writes[firsts], true
+			firsts++
+		}
+	}
+	shuffle(writes[:firsts])
 }
 
 // noteTrials tells the budget if some repeats among writes, whose attempts have ended, were in vain.

@@ -35,6 +35,38 @@ func TestRefusedWritesKeepToTheBudgetAndGetThroughOnceTheShardIsBack(t *testing.
 	}
 }
 
+func TestWritesToAShardThatStaysDownLeaveTurnsForOneThatIsBack(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	var tries atomic.Int64
+	backAt := time.Now().Add(3 * time.Second)
+	f.setAll(faults{write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
+		// The two shards have different primaries, so no request has writes to both.
+		if writes[0].Key[0] == 'z' && time.Now().After(backAt) && tries.Add(1) > 3 {
+			return apply()
+		}
+		return slices.Repeat([]wire.Result{refusal(wire.NoQuorum)}, len(writes))
+	}})
+	f.mu.Lock()
+	f.shards.Routes[2].Primary = 2
+	f.mu.Unlock()
+	writes := []client.Write{{Key: []byte("z")}}
+	for i := range 5000 {
+		writes = append(writes, client.Write{Key: fmt.Append(nil, "a", i)})
+	}
+	first := make(chan client.Result, 1)
+	if err := f.client(client.Options{WritePatience: 20 * time.Second}).Submit(t.Context(), writes, func(i int, r client.Result) {
+		if i == 0 {
+			first <- r
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if r := <-first; r.Outcome != client.Sealed {
+		t.Errorf("got %+v after %d tries, want it sealed", r, tries.Load())
+	}
+}
+
 func TestAClientWithFewConnectionsClosesIdleOnesAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	f := newFake(t, nil)

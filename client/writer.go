@@ -38,6 +38,7 @@ type writer struct {
 	settler  settler
 	underWay atomic.Int64 // writes that are admitted and not finished
 	appealAt atomic.Int64 // when the next appeal may start
+	drawAt   atomic.Int64 // when the repeats that the budget has held back are next looked at
 	sweepDue atomic.Bool  // some submission was canceled
 
 	statements outcomes.Statements

@@ -70,7 +70,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (759)
+## Bugs: fixed (763)
 
 ### Lost data
 
@@ -194,6 +194,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
 - [Damage in different places on each member could lose a whole shard, though every record was sound on two disks](bugs/replayed-split-never-mends.md)
 - [A restarted archive forgot a late shard that had merged with another](bugs/restart-forgets-half-of-a-merged-shard.md)
+- [A new archive that restarted while a shard was silent lost that shard's epochs](bugs/restarted-new-archive-gives-up-a-shard.md)
 - [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
 - [An archive that returned within its hold ended that hold](bugs/returning-archive-ends-its-hold.md)
@@ -288,6 +289,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a small registry, old disks on all sealers and one emptied node could give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
 - [A maintenance page counted as a forged proof, and ended a watch](bugs/proxy-replies-pass-for-a-nodes.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
+- [Behind a front, a range's delete left records that were acknowledged before it began](bugs/range-delete-misses-an-acknowledged-record.md)
 - [An archive that started from its bucket first had its past signed as gone](bugs/rebuilt-archive-calls-its-past-gone.md)
 - [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
 - [Two copies of a recovery's folders both start, and give an epoch two roots](bugs/recovered-folders-start-twice.md)
@@ -535,6 +537,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A volume that can never be copied whole kept its purged values on disk](bugs/damaged-volume-keeps-purged-values.md)
 - [With a dead archive, short disks went on refusing puts](bugs/dead-archive-keeps-disks-full.md)
 - [Transactions that waited for a dead shard delayed writes under a kept prefix](bugs/dead-partner-delays-kept-writes.md)
+- [Writes to a shard that was down took the retries of shards that were back](bugs/dead-shard-takes-every-retry.md)
 - [The deletion of the last folder that was set aside could stay unsynced](bugs/deleted-folder-stays-unsynced.md)
 - [A server that denies reads of missing keys took a backup that no command could read](bugs/denied-read-hides-a-missing-key.md)
 - [A dial holds a socket for every silent address of a name](bugs/dial-holds-a-socket-for-every-address.md)
@@ -635,6 +638,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Idle connections of publishers got every write over 16 KiB refused](bugs/light-writers-shut-out-large-values.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
 - [While an archive was down, nodes grew past their memory budget](bugs/long-hold-fills-memory.md)
+- [While a shard was lost, its newest archived epochs were refused](bugs/lost-shard-hides-the-archive.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [A read of many keys can fail later than its timeout](bugs/many-keys-outlast-the-read-timeout.md)

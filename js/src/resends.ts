@@ -11,6 +11,16 @@ const TRIAL_MS = 400;
 const mannerOf = ({ last, down }: Pending) => [last.outcome, last.reason, down].join();
 const showsDown = ({ last, down }: Pending) => last.reason === "no_quorum" || down === true;
 
+/** Returns one write of each shard in a random order, then a second of each, and so on. So one that stays down does not get every turn. */
+function byTurnsOfShards(repeats: readonly Pending[]): Pending[] {
+  const counts = new Map<string | undefined, number>();
+  return repeats.map((p) => {
+    const earlier = counts.get(p.failedAt) ?? 0;
+    counts.set(p.failedAt, earlier + 1);
+    return { p, turn: earlier + Math.random() };
+  }).sort((a, b) => a.turn - b.turn).map(({ p }) => p);
+}
+
 /** Says which writes may be sent again now. */
 export class Resends {
   /** The shards, with their primaries, at which an attempt has failed and none has been decided since, each with how the last did, and when the next left. */
@@ -54,15 +64,15 @@ export class Resends {
     });
     const count = repeats.length > 0 ? this.budget.take("repeat", together ? 1 : repeats.length) : 0;
     if (count === 0) return repeats;
-    // A shard that stays down must not get every turn.
-    const chosen = repeats.splice(together ? 0 : Math.floor(Math.random() * (repeats.length - count + 1)), together ? Infinity : count);
+    const ordered = together ? repeats : byTurnsOfShards(repeats);
+    const chosen = ordered.splice(0, together ? Infinity : count);
     for (const p of chosen) this.paid.add(p);
     const trial = setTimeout(() => {
       this.trials.delete(trial);
       this.budget.answered(count);
     }, TRIAL_MS).unref();
     this.trials.add(trial);
-    return repeats;
+    return ordered;
   }
 
   /** Forgets the shards that a new map has moved or divided. */

@@ -149,7 +149,7 @@ test("a range's delete takes what was acknowledged before it, though a cache sho
   const root = publisher.client.root.bind(publisher.client);
   t.mock.method(publisher.client, "root", (options) => (options?.minEpoch > second.epoch ? root(options) : Promise.resolve(options?.minEpoch ? second : first)));
   assert.deepEqual(await publisher.deleteRange({ prefix: "ad/" }), { deleted: 1, kept: 0 });
-  assert.deepEqual(await publisher.deleteRange({ start: "0", end: "1" }), { deleted: 0, kept: 0 });
+  assert.deepEqual(await publisher.deleteRange({ prefix: "none/" }), { deleted: 0, kept: 0 });
 });
 
 test("a range's delete that cannot list the rest tells what it has done", async (t) => {

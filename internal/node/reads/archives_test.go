@@ -54,6 +54,14 @@ func TestReadersOfThePastAreSentToTheArchivesThatHaveIt(t *testing.T) {
 	check(commitments(3), httpwire.NotHeld, wire.Archive(1))
 	check(commitments(2), httpwire.OutsideWindow)
 
+	// A shard that no replica can recover still has its past in the archives.
+	c.Nodes[0].Recovering.Store(true)
+	if refusal, _ := errors.AsType[*httpwire.Error](key(7, "a")); refusal == nil || refusal.Code != httpwire.Recovering ||
+		!slices.ContainsFunc(refusal.Nodes, func(n httpwire.Node) bool { return n.ID == wire.Archive(1) }) {
+		t.Errorf("got %#v, want a recovering replica to name the archive", refusal)
+	}
+	c.Nodes[0].Recovering.Store(false)
+
 	// The list grows old without sealers. Those that were following have probably gone on.
 	c.SealersDown.Store(true)
 	for range 10 {

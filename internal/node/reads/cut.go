@@ -140,7 +140,7 @@ func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func(
 // nearest is the last of the node's shards that starts at or before key.
 func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (*cut, error) {
 	if h := v.holding(key); h != nil && s.starting.Load() && s.recovering(h) && !slices.Contains(v.pins, epoch) {
-		return nil, s.elsewhere(key, nil, httpwire.Recovering, "this replica of shard %d is recovering", h.shard)
+		return nil, s.andArchives(s.elsewhere(key, nil, httpwire.Recovering, "this replica of shard %d is recovering", h.shard), epoch, key)
 	}
 	if !s.cfg.Gate.EnterLow() {
 		return nil, s.elsewhere(key, nil, httpwire.Unavailable, "%v", errLow)
@@ -245,7 +245,8 @@ func (s *Service) sourceOf(c *cut, key []byte, glance bool) (source, error) {
 		if c.holding == nil || !c.holding.holders.Load().follower {
 			return src, s.elsewhere(key, s.formerHolders(c, key), httpwire.NotHeld, "this node does not serve shard %d", c.shard)
 		}
-		return src, s.elsewhere(key, s.withPinHolders(c, c.former), httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
+		err := s.elsewhere(key, s.withPinHolders(c, c.former), httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
+		return src, s.andArchives(err, c.epoch, key)
 	}
 	if c.version.Load() == nil {
 		c.attach(s.cfg.Store.Expected(c.shard, c.seq))
