@@ -10,7 +10,8 @@ type Archive struct {
 	HiHex     string     `json:"hi_hex"`
 	Epochs    []EpochRun `json:"epochs"`
 	LagEpochs uint64     `json:"lag_epochs"`
-	// HoldsWindow says that the nodes keep epochs beyond the proof window for it. They refuse puts if those use up their room.
+	// HoldsWindow says that the nodes keep epochs beyond the proof window for it, which no running archive has.
+	// They refuse puts if those use up their room.
 	HoldsWindow bool `json:"holds_window"`
 	// Gaps are the epochs that it should have, and that have left the proof window.
 	Gaps           []EpochRun `json:"gaps"`

@@ -174,7 +174,7 @@ groups:
         annotations: {summary: "An archive is {{ $value | humanizeDuration }} behind. Past the hold it will have a gap."}
       - alert: ShardrootHoldRefusesPuts
         expr: >-
-          max by (archive) (shardroot_archives_holding and on (instance) shardroot_cluster_status_age_seconds < 30)
+          max by (archive) (shardroot_archives_holding == 1 and on (instance) shardroot_cluster_status_age_seconds < 30)
           and on () sum(rate(shardroot_http_writes_total{reason=~"disk_full|memory_full"}[1m])) > 0
         for: 30s
         labels: {severity: critical}

@@ -288,6 +288,7 @@ tests:
     input_series:
       - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
       - {series: 'shardroot_archives_holding{job="shardroot",instance="c",process="sealer-1",archive="archive-2"}', values: 1x52}
+      - {series: 'shardroot_archives_holding{job="shardroot",instance="c",process="sealer-1",archive="archive-1"}', values: 0x52}
       - {series: 'shardroot_http_writes_total{job="shardroot",instance="a",process="node-1",outcome="refused",reason="disk_full"}', values: 0+0x10 30+30x40}
     promql_expr_test:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}

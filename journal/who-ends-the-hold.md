@@ -78,6 +78,9 @@ Memory has no measure like a disk's free space, so the store still counts the he
 
 **Beside the earlier release.** A new node's word has no figures, so an old leader never ends a hold for it. A new leader takes any old node's figures for that word. An old node does not refuse puts for the hold's memory, and an old leader still ends a hold for an old node or a sealer.
 
+**On real processes.** Three nodes of 260 MiB took 2 MiB a second while their only archive was down. They refused puts after about 40 s, and the archive came back without a gap.
+That was so with new nodes under sealers of 17d23150, and with old nodes under new sealers. With 350 MiB and a second archive that ran, the hold stayed at two epochs for 110 s, no put was refused, and neither archive had a gap.
+
 **Doubts.**
 
 - Deletes are still taken, and each epoch with one adds its 72 bytes for each replica. Only the hold's time bounds that.

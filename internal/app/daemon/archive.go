@@ -174,11 +174,10 @@ func archivesMetrics(state *ledger.State) []api.Metric {
 		d := state.Directory()
 		described := api.DescribeArchives(d, state.WindowEpochs)
 		for _, a := range described.Archives {
-			if a.HoldsWindow {
-				holding = append(holding, api.Metric{
-					Name: "archives_holding", Help: "Each archive for which the window is lengthened.", Labels: map[string]string{"archive": a.Name}, Value: 1,
-				})
-			}
+			holding = append(holding, api.Metric{
+				Name: "archives_holding", Help: "Whether the window is lengthened for an archive, with epochs that no other has.",
+				Labels: map[string]string{"archive": a.Name}, Value: oneIf(a.HoldsWindow),
+			})
 			lag = max(lag, time.Duration(state.BeatsSince(d.Epoch-min(d.Epoch, a.LagEpochs)))*d.EpochInterval)
 			count, down, gaps = count+1, down+oneIf(!a.Up), gaps+float64(len(a.Gaps))
 			damaged, full = damaged+float64(a.DamagedVolumes), full+oneIf(a.DiskFull || a.OverBudget)

@@ -17,7 +17,7 @@ type Archive struct {
 	Up             bool       `json:"up"`
 	Epochs         []EpochRun `json:"epochs"`
 	LagEpochs      uint64     `json:"lag_epochs"`
-	HoldsWindow    bool       `json:"holds_window"` // the nodes keep epochs beyond the window for it
+	HoldsWindow    bool       `json:"holds_window"` // the nodes keep epochs beyond the window for it, which no running archive has
 	Gaps           []EpochRun `json:"gaps"`         // epochs that it should have, and that have left the window
 	Bytes          int64      `json:"bytes"`
 	DamagedVolumes int        `json:"damaged_volumes"`

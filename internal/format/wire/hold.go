@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/shardroot/shardroot/internal/format/codec"
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
 
 // A HoldCost is a machine's word on the epochs that are held for archives (R18). A sealer sends one after each seal.
 // A node has one in its Report only while it is nearly out of room, and gives no figures.
@@ -49,7 +53,18 @@ func (d *Archives) IsPastHold(a *ArchiveInfo, windowEpochs uint64) bool {
 	return d.beatsBehind(a, max(a.Next, a.Reached)) > windowEpochs+uint64(d.Retention.Hold/max(1, d.EpochInterval))
 }
 
-// HoldsWindow reports whether such a window is longer than usual for a's sake.
+// OnlyNodesHave reports whether the window has epochs before end that a still needs, and that no other archive which is up and undamaged has.
+func (d *Archives) OnlyNodesHave(a *ArchiveInfo, end uint64) bool {
+	needed := d.From(d.Expired()).Within(Epochs{max(a.Next, d.WindowStart), end})
+	if len(needed) == 0 {
+		return false
+	}
+	sound := Archives{All: slices.DeleteFunc(slices.Clone(d.All), func(other ArchiveInfo) bool { return !d.Up(&other) || other.DamagedVolumes > 0 })}
+	return len(needed.Without(sound.Whole(a.Keys, a.ID))) > 0
+}
+
+// HoldsWindow reports whether a window of windowEpochs is longer for a's sake, with epochs that would be lost otherwise.
 func (d *Archives) HoldsWindow(a *ArchiveInfo, windowEpochs uint64) bool {
-	return d.beatsBehind(a, a.Next) > windowEpochs && !d.IsPastHold(a, windowEpochs)
+	behind := d.beatsBehind(a, a.Next)
+	return behind > windowEpochs && !d.IsPastHold(a, windowEpochs) && d.OnlyNodesHave(a, a.Next+behind-windowEpochs)
 }

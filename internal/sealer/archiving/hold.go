@@ -81,12 +81,9 @@ const (
 
 // isSpare reports whether archives that are up and undamaged have all that is held for any other.
 func isSpare(s *ledger.State) bool {
-	d := s.Directory()
-	sound := wire.Archives{All: slices.DeleteFunc(slices.Clone(d.All), func(a wire.ArchiveInfo) bool { return !d.Up(&a) || a.DamagedVolumes > 0 })}
-	end := s.WindowStart() + s.HeldEpochs + releaseSeals
+	d, end := s.Directory(), s.WindowStart()+s.HeldEpochs+releaseSeals
 	return !slices.ContainsFunc(d.All, func(a wire.ArchiveInfo) bool {
-		needed := d.From(d.Expired()).Within(wire.Epochs{First: max(a.Next, d.WindowStart), End: end})
-		return !d.IsPastHold(&a, s.WindowEpochs+releaseSeals) && len(needed.Without(sound.Whole(a.Keys, a.ID))) > 0
+		return !d.IsPastHold(&a, s.WindowEpochs+releaseSeals) && d.OnlyNodesHave(&a, end)
 	})
 }
 

@@ -176,6 +176,9 @@ func TestAHoldGivesWayOnlyIfARunningArchiveHasItsEpochs(t *testing.T) {
 				}
 			}
 			c.checkHold(first, test.ends)
+			if d := c.directory(); d.HoldsWindow(&d.All[0], l.window) == (test.ends || test.roomy) {
+				t.Errorf("archive 1 is named for the hold: %v", d.HoldsWindow(&d.All[0], l.window))
+			}
 		})
 	}
 }
