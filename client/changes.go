@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
-	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -13,7 +12,10 @@ import (
 // roots the caller trusts, and that the rest of it is the same. Nodes refuse if
 // the shard split between them, or if either epoch is no longer provable.
 func (c *Client) ChangedSlots(ctx context.Context, shard verify.Shard, older, newer verify.Header) (slots []uint32, err error) {
-	return c.changedSlots(ctx, shard, older, newer, nil)
+	if slots, err = c.changedSlots(ctx, shard, older, newer, nil); err == nil && c.log.holds(newer) {
+		c.log.show(newer.Epoch)
+	}
+	return slots, err
 }
 
 func (c *Client) changedSlots(ctx context.Context, shard verify.Shard, older, newer verify.Header, slowerWay func(error) bool) (slots []uint32, err error) {
@@ -33,9 +35,6 @@ func (c *Client) changedSlots(ctx context.Context, shard verify.Shard, older, ne
 	a.Blameless, a.SlowerWay = !c.log.holds(older) || !c.log.holds(newer), slowerWay
 	if err := a.Run(ctx, c.asker); err != nil {
 		return nil, err
-	}
-	if c.log.holds(newer) {
-		routing.Raise(&c.log.shown, newer.Epoch)
 	}
 	return slots, nil
 }

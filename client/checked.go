@@ -74,8 +74,11 @@ func (l *rootLog) checkStatement(data []byte) (*verify.SignedStatement, error) {
 	}
 	// A publisher may see no root for days, and must not go on believing sealers that have retired.
 	l.follow(s.Successions)
+	if key, _ = l.trusted(); key.IsLost(s.Epoch) {
+		return nil, fmt.Errorf("%w: the statement's epoch %d was %w", ErrStale, s.Epoch, ErrLost)
+	}
 	// Those can sign anything for an epoch of theirs, with any date.
-	if known := l.see(s.Epoch).Successions(); len(known) > 0 && s.Epoch < known[len(known)-1].Epoch {
+	if known := key.Successions(); len(known) > 0 && s.Epoch < known[len(known)-1].Epoch {
 		return nil, fmt.Errorf("%w: the statement of epoch %d is by sealers that have retired", ErrStale, s.Epoch)
 	}
 	routing.Raise(&l.signed, s.Epoch)

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
-	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -40,7 +39,7 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 				return remote.BadProof(n, err)
 			}
 			if at.Signed != nil {
-				routing.Raise(&c.log.shown, at.Epoch)
+				c.log.show(at.Epoch)
 			}
 			return nil
 		}).Run(ctx, c.asker)

@@ -66,8 +66,8 @@ type Options struct {
 	// OnBadAnswer is told of each answer that did not verify, even if another
 	// node then gave a good one. It may be called concurrently.
 	OnBadAnswer func(nodeURL string, err error)
-	// OnLoss is told when the registry has been restored from a backup that lacked an epoch which this client, or its KnownRoot,
-	// had seen. It is called before any answer from the restored registry is returned to the call that found it, and must not block.
+	// OnLoss is told when the registry has been restored from a backup that lacked an epoch which this client had returned,
+	// or had been given as KnownRoot or in a watch's state. It is called before any answer from the restored registry is returned to the call that found it, and must not block.
 	OnLoss func(Loss)
 	// OnWait is told why an attempt at some write has failed, which may be long before that write has its
 	// result. The reason is a node's word. It may be called often and concurrently, and must not block.
@@ -77,7 +77,7 @@ type Options struct {
 // A Client is safe for concurrent use, and one is enough for a process.
 type Client struct {
 	options  Options
-	verifier *verify.Verifier
+	verifier *verify.Verifier // It checks proofs. Its key is the config's, so nothing else may go by that.
 	kept     kept.Prefixes
 
 	lifetime context.Context // It ends background work at Close.
@@ -94,6 +94,8 @@ type Client struct {
 	starting   *semaphore.Weighted // held to fetch the first map and root
 	begun      atomic.Bool         // a Get has found that those are missing
 	second     secondOpinion
+	calledKept atomic.Pointer[keptList]
+	herald     herald
 }
 
 // Open returns a client with default options for the config file at path.
@@ -134,14 +136,14 @@ func New(config Config, options Options) (*Client, error) {
 	}
 	c.asker = asking.New(asking.Config{
 		Lifetime: c.lifetime, Timeout: options.ReadTimeout, Directory: nodes, Seeds: seeds,
-		Shards: &c.router, OnBadAnswer: options.OnBadAnswer,
+		Shards: &c.router, OnBadAnswer: options.OnBadAnswer, OnFailure: c.noteFailure,
 	})
-	c.router.Start(c.asker, c.log.signed.Load, c.wakeWriter)
+	c.router.Start(c.asker, c.log.signed.Load, c.checkCluster, c.wakeWriter)
 	c.batcher = remote.Batcher{Unbatched: options.UnbatchedReads, Have: c.log.have}
 	if err := c.useWitnesses(config.Witnesses); err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
 	}
-	c.log.onLoss = options.OnLoss
+	c.log.onLoss, c.log.onHandover = options.OnLoss, c.leaveOldCluster
 	if err := c.log.start(verifier.Key(), options.KnownRoot, c.witnessing.policy); err != nil {
 		return nil, fmt.Errorf("known root: %w", err)
 	}
@@ -177,6 +179,7 @@ func (c *Client) useCredential(config Config) error {
 // Close ends reads and writes that are under way, and closes connections.
 func (c *Client) Close() {
 	c.closed.Store(true)
+	c.herald.await()
 	c.end()
 	c.wakeWriter()
 }
@@ -187,5 +190,6 @@ func (c *Client) wakeWriter() {
 	}
 }
 
-// Verifier returns the verifier for the client's registry.
-func (c *Client) Verifier() *verify.Verifier { return c.verifier }
+// Verifier returns the verifier for the client's registry, with its present Key. Call it for
+// each check, so that a receipt is marked as lost once the client has seen the hand-over.
+func (c *Client) Verifier() *verify.Verifier { return c.verifier.WithKey(c.Key()) }

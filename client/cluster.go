@@ -213,9 +213,6 @@ func (c *Client) Layout(ctx context.Context) (*Layout, error) {
 		return nil, err
 	}
 	t := c.router.Table()
-	if err := c.checkCluster(t.Version); err != nil {
-		return nil, err
-	}
 	layout := &Layout{Shards: make([]Placement, len(t.Routes))}
 	for i, r := range t.Routes {
 		layout.Shards[i].Shard = verify.Shard{Number: r.Shard, Lo: slices.Clone(r.Lo), Hi: slices.Clone(r.Hi)}

@@ -38,6 +38,8 @@ func (c *Client) readyToWrite(ctx context.Context) (outcomes.Date, error) {
 		err := c.writer.statements.Update(ctx)
 		if failure := starting.Wait(); failure != nil {
 			err = failure
+		} else if err == nil && !c.hasMap() { // The statement has shown a hand-over.
+			err = c.ready(ctx, true)
 		}
 		// With an older statement, a call that has been canceled still gives each write its result.
 		if date := c.writer.statements.Date(); err == nil || ctx.Err() != nil && c.isReady(true) && date.Epoch > 0 {

@@ -124,7 +124,7 @@ func (d *deletion) scan(ctx context.Context, q verify.Question, least uint64) (f
 		}
 		return true
 	}
-	for segment, err := range d.client.Range(ctx, q, MinEpoch(least)) {
+	for segment, err := range d.client.Range(ctx, q, MinEpoch(least), withUnlisted) {
 		if failure = err; err != nil {
 			break
 		}

@@ -35,6 +35,10 @@ var (
 	ErrClosed = remote.ErrClosed
 )
 
+// A ForkError comes with ErrBadProof, and says that most sealers are dishonest, or were started twice. It ends a
+// read at once. Keep its two signed roots: anyone with the registry key can check them.
+type ForkError = remote.ForkError
+
 // A Refusal is the error of a read that a node declined to answer. Its fields are Node, which is the
 // node's URL; Code, as the HTTP API lists them, such as "recovering"; and Message, the node's own words.
 // With errors.Is it matches ErrOutsideWindow, ErrFutureEpoch, ErrStale and ErrWrongRegistry by its code.

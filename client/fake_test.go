@@ -71,6 +71,8 @@ type faults struct {
 	toldMap uint64 // the version of the map that its streams name
 	// intercept, unless nil, sees each read first, outside the lock. It may return a refusal.
 	intercept func(*http.Request) *httpwire.Error
+	// instead, unless nil, sees each request but those for streams before that, and reports whether it has answered.
+	instead func(http.ResponseWriter, *http.Request) bool
 	// noChanges refuses all proofs of changes and diffs.
 	noChanges bool
 	// mostMessageWrites, unless zero, is the most in a message that ever arrives whole.
@@ -191,6 +193,11 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		n.requests[httpwire.PathStream]++
 		n.mu.Unlock()
 		n.serveStream(w)
+		return
+	}
+	n.mu.Lock()
+	instead := n.faults.instead
+	if n.mu.Unlock(); instead != nil && instead(w, r) {
 		return
 	}
 	body, _ := io.ReadAll(r.Body)

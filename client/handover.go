@@ -11,12 +11,12 @@ import (
 
 // This file takes a client across the hand-over of its registry to a new root log (B11, B12).
 
-// A Loss says that a registry was restored from a backup that lacked an epoch which the client had seen.
+// A Loss says that a registry was restored from a backup that lacked an epoch which the client's caller had been given.
 type Loss struct {
 	// Base is the last epoch that has stayed, and BaseTime its date. Every write that was acknowledged with a later one, up to Seen, is undone.
 	Base     uint64
 	BaseTime time.Time
-	// Seen is the last epoch that the client knew of.
+	// Seen is the last epoch that the caller was given.
 	Seen uint64
 }
 
@@ -33,7 +33,7 @@ func errLost(epoch uint64) error {
 
 // checkCluster refuses a node's word if its epoch, or the version of its map, is that of a root log which has ended.
 func (c *Client) checkCluster(number uint64) error {
-	if log := c.Key().Log(); verify.LogOf(number) < log {
+	if log := c.log.number.Load(); verify.LogOf(number) < log {
 		return fmt.Errorf("%w: the node is not in root log %d, so it may be of the cluster that was %w", ErrStale, log, ErrLost)
 	}
 	return nil
@@ -49,27 +49,38 @@ func (l *rootLog) follow(chain []verify.Succession) {
 	if followed, err := l.key.Follow(chain); err == nil {
 		l.key = followed
 	}
-	var loss *Loss
-	if l.key.Log() > before.Log() {
-		loss = l.forgetLost(before)
+	if l.key.Log() == before.Log() {
+		l.mu.Unlock()
+		return
 	}
+	l.number.Store(l.key.Log())
+	loss := l.forgetLost(before)
 	l.mu.Unlock()
+	l.onHandover()
 	l.report(loss)
 }
 
 // forgetLost goes back to the last root that has stayed, with which the new log must be consistent. The caller holds mu.
 func (l *rootLog) forgetLost(before *verify.RegistryKey) *Loss {
 	if l.tip.Size > 0 && l.key.IsLost(l.tip.Size-1) {
-		l.tip, l.newest = verify.Checkpoint{}, nil
+		l.tip, l.newest = logTip{}, nil
 		for _, s := range l.roots {
 			if !l.key.IsLost(s.Epoch) && s.Epoch >= l.tip.Size {
-				l.tip, l.newest = endingWith(s), s
+				l.tip, l.newest = logTip{endingWith(s), s}, s
 			}
 		}
 	}
 	maps.DeleteFunc(l.roots, func(_ uint64, s *verify.SignedRoot) bool { return l.key.IsLost(s.Checkpoint.Size - 1) })
-	if seen := l.seen.Load(); !before.IsLost(seen) {
-		return lossOf(l.key, seen)
+	if given := l.given.Load(); !before.IsLost(given) {
+		return l.untold(given)
+	}
+	return nil
+}
+
+// untold returns the loss of an epoch, unless the caller has been told of one since the last hand-over. The caller holds mu.
+func (l *rootLog) untold(epoch uint64) *Loss {
+	if loss := lossOf(l.key, epoch); loss != nil && l.toldInLog.Swap(l.key.Log()) != l.key.Log() {
+		return loss
 	}
 	return nil
 }
@@ -90,13 +101,34 @@ func (l *rootLog) report(loss *Loss) {
 	}
 }
 
-// see notes an epoch that the caller may be told of, and returns the key by which to judge it. A hand-over
-// that is not in that key will find the note.
-func (l *rootLog) see(epoch uint64) *verify.RegistryKey {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if !l.key.IsLost(epoch) {
-		routing.Raise(&l.seen, epoch)
+// give notes an epoch that the caller gets or holds. If it is lost, or once it is, the caller is told.
+// The roots and statements that the client takes for its own use are not given.
+func (l *rootLog) give(epoch uint64) {
+	if given := l.given.Load(); epoch <= given && verify.LogOf(epoch) == verify.LogOf(given) {
+		return // It can be lost only with that one.
 	}
-	return l.key
+	l.mu.RLock()
+	loss := l.untold(epoch)
+	if !l.key.IsLost(epoch) {
+		routing.Raise(&l.given, epoch)
+	}
+	l.mu.RUnlock()
+	l.report(loss)
+}
+
+// show is give for an epoch as a whole, which no later read may go back before.
+func (l *rootLog) show(epoch uint64) {
+	routing.Raise(&l.shown, epoch)
+	l.give(epoch)
+}
+
+// leaveOldCluster follows a hand-over. The nodes that gave the client its map and its last root may still be running.
+func (c *Client) leaveOldCluster() {
+	if n := c.log.source.Load(); n != nil {
+		c.tellOfHandover(n)
+	}
+	if t := c.router.Table(); t != nil {
+		c.tellOfHandover(t.Source())
+		c.router.Doubt()
+	}
 }

@@ -44,7 +44,7 @@ func (s *Segment) AddTo(receipt *verify.Receipt) {
 // Range proves the records that q asks for, in its order and all at one epoch,
 // however many shards they span. Memory stays bounded. The last segment is
 // Complete unless q.Limit was reached first. An error ends the sequence.
-// It leaves out the versions under the prefixes of Config.History.
+// It leaves out the versions under the prefixes of Config.History, and fails with ErrOldConfig at any other.
 func (c *Client) Range(ctx context.Context, q verify.Question, options ...ReadOption) iter.Seq2[*Segment, error] {
 	return func(yield func(*Segment, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -72,6 +72,11 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 	r.epoch = httpwire.Some(s.Epoch)
 	ahead := readAhead{read: r}
 	for {
+		for i := 0; i < len(s.Records) && !r.withVersions && !r.withUnlisted; i++ {
+			if err := c.refuseUnlisted(ctx, s.Records[i].Key, s.Epoch); err != nil {
+				return err
+			}
+		}
 		r.witnessSegment(s)
 		var more bool
 		if q, more = q.After(&s.Range); !yield(s) || !more {

@@ -85,6 +85,7 @@ type read struct {
 	partial   bool
 	// These are for versions.
 	withVersions bool
+	withUnlisted bool
 	onSegment    func(*Segment)
 	// conflicting says that two options name different epochs or roots.
 	conflicting bool
@@ -163,6 +164,8 @@ func (r *read) basis(ctx context.Context, n *remote.Node, head *httpwire.Head) (
 	switch {
 	case r.epoch.Set && head.Epoch != r.epoch.N:
 		return at, remote.BadProof(n, fmt.Errorf("it answered for epoch %d, not %d", head.Epoch, r.epoch.N))
+	case !r.epoch.Set && r.client.checkCluster(head.Epoch) != nil:
+		return at, fmt.Errorf("%s: %w", n.URL, r.client.checkCluster(head.Epoch))
 	case !r.epoch.Set && head.Epoch < r.minEpoch:
 		return at, fmt.Errorf("%w: %s answered for epoch %d, and epoch %d is known", ErrStale, n.URL, head.Epoch, r.minEpoch)
 	case r.root != nil:
@@ -369,7 +372,9 @@ func (r *read) witness(key []byte, epoch uint64, whole bool) {
 		r.client.log.arrivals.note(epoch)
 	}
 	if r.root == nil || epoch <= r.client.log.signed.Load() {
-		r.client.router.NoteRead(key, epoch, whole)
+		if r.client.router.NoteRead(key, epoch, whole); !r.ofWatch {
+			r.client.log.give(epoch)
+		}
 	}
 }
 

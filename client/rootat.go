@@ -29,7 +29,7 @@ const (
 // For a time that no later root has passed yet, it waits a few seconds, and then returns ErrFutureEpoch.
 // For one before the registry's first root it returns ErrOutsideWindow.
 func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, error) {
-	latest, err := c.Root(ctx)
+	latest, err := c.root(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, 
 		log = dates.NewLog(&next.Statement, next.lists)
 	}
 	epoch, err := log.Find(at, func(epoch uint64) (time.Time, error) {
-		root, err := c.Root(ctx, AtEpoch(epoch))
+		root, err := c.root(ctx, AtEpoch(epoch))
 		if err != nil {
 			return time.Time{}, err
 		}

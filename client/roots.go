@@ -26,11 +26,17 @@ const (
 	followUpTimeout = 2 * time.Second
 )
 
+// A logTip is a checkpoint, and the signed root that shows it.
+type logTip struct {
+	verify.Checkpoint
+	root *verify.SignedRoot
+}
+
 // A rootLog holds signed roots that are all shown to be in one log.
 type rootLog struct {
 	mu    sync.RWMutex
 	key   *verify.RegistryKey
-	tip   verify.Checkpoint // the longest seen
+	tip   logTip // the longest seen
 	roots map[uint64]*verify.SignedRoot
 
 	newest            *verify.SignedRoot
@@ -43,15 +49,20 @@ type rootLog struct {
 	signed atomic.Uint64
 	// shown is the newest epoch whose root the caller has asked for or given.
 	shown atomic.Uint64
-	// seen is the newest epoch of a root or a statement that was taken. onLoss is Options.OnLoss.
-	seen     atomic.Uint64
-	onLoss   func(Loss)
-	arrivals arrivals
+	// given is the newest epoch of anything that the caller has had. It was last told of a loss in the root log toldInLog.
+	given, toldInLog atomic.Uint64
+	// number is key.Log(), and source the node that sent the newest root.
+	number atomic.Uint64
+	source atomic.Pointer[remote.Node]
+	// onLoss is Options.OnLoss. onHandover is called first, and for every hand-over.
+	onLoss     func(Loss)
+	onHandover func()
+	arrivals   arrivals
 }
 
 func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy) error {
 	l.key, l.roots = key, map[uint64]*verify.SignedRoot{}
-	if known == nil {
+	if l.number.Store(key.Log()); known == nil {
 		return nil
 	}
 	s, _, err := l.checkSigned(known)
@@ -59,9 +70,10 @@ func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy)
 		return err
 	}
 	l.follow(s.Successions)
+	l.give(s.Checkpoint.Size - 1)
 	if key = l.key; key.IsLost(s.Checkpoint.Size - 1) {
-		l.report(lossOf(key, s.Checkpoint.Size-1))
-	} else if l.add(s, key, verify.Checkpoint{}); witnesses.check(key, s) != nil {
+		return nil
+	} else if l.add(s, key, logTip{}); witnesses.check(key, s) != nil {
 		delete(l.roots, s.Epoch) // It still ties the client to its log.
 	}
 	return nil
@@ -98,7 +110,7 @@ func (l *rootLog) have() httpwire.Optional {
 	return httpwire.Some(l.newest.Epoch)
 }
 
-func (l *rootLog) trusted() (*verify.RegistryKey, verify.Checkpoint) {
+func (l *rootLog) trusted() (*verify.RegistryKey, logTip) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.key, l.tip
@@ -106,7 +118,7 @@ func (l *rootLog) trusted() (*verify.RegistryKey, verify.Checkpoint) {
 
 // add keeps s, which has passed under key and is consistent with linked. It reports false if either has
 // moved since, so that s might be from retired sealers, or extend linked in another way.
-func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked verify.Checkpoint) bool {
+func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked logTip) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	grows := s.Checkpoint.Size > linked.Size
@@ -114,7 +126,7 @@ func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked veri
 		return false
 	}
 	if grows {
-		if l.tip, l.grewAt = s.Checkpoint, remote.Now(); linked.Size > 0 {
+		if l.tip, l.grewAt = (logTip{s.Checkpoint, s}), remote.Now(); linked.Size > 0 {
 			l.settledAt = l.grewAt + settleTime
 		}
 	}
@@ -122,7 +134,6 @@ func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked veri
 		l.key = key
 	}
 	routing.Raise(&l.signed, s.Checkpoint.Size-1)
-	routing.Raise(&l.seen, s.Checkpoint.Size-1)
 	if l.newest == nil || s.Epoch > l.newest.Epoch {
 		l.newest = s
 	}
@@ -175,18 +186,20 @@ func (c *Client) rootOf(ctx context.Context, n *remote.Node, head *httpwire.Head
 		if key.IsLost(s.Checkpoint.Size - 1) {
 			return nil, fmt.Errorf("%w: the root on %s was %w", ErrStale, n.URL, ErrLost)
 		}
-		if err := c.link(ctx, n, tip, s.Checkpoint, head.Consistency); err != nil {
+		if err := c.link(ctx, n, tip, s, head.Consistency); err != nil {
 			return nil, err
 		}
 		if c.log.add(s, key, tip) {
+			c.log.source.Store(n)
 			return s, nil
 		}
 	}
 }
 
-// link shows that one of two checkpoints extends the other, by the offered proof
+// link shows that the log of s extends that of tip or the other way round, by the offered proof
 // if it fits, and otherwise by one from n.
-func (c *Client) link(ctx context.Context, n *remote.Node, a, b verify.Checkpoint, offered []tlog.Hash) error {
+func (c *Client) link(ctx context.Context, n *remote.Node, tip logTip, s *verify.SignedRoot, offered []tlog.Hash) error {
+	a, b := tip.Checkpoint, s.Checkpoint
 	if a.Size > b.Size {
 		a, b = b, a
 	}
@@ -194,7 +207,7 @@ func (c *Client) link(ctx context.Context, n *remote.Node, a, b verify.Checkpoin
 		return nil
 	}
 	if a.Size == b.Size {
-		return remote.BadProof(n, fmt.Errorf("the sealers have signed two different logs of size %d", a.Size))
+		return remote.BadProof(n, &ForkError{Size: a.Size, SignedRoots: [2][]byte{tip.root.Bytes(), s.Bytes()}})
 	}
 	return c.checkGrowth(ctx, n, a.Size, b.Size, func(proof []tlog.Hash) error { return verify.CheckConsistency(a, b, proof) })
 }
@@ -236,6 +249,15 @@ func followUp[T any, P remote.Walker[T]](ctx context.Context, n *remote.Node, pa
 // which the caller must not change. So while the client's reads are being answered at the
 // epoch before, the call waits in their place, for up to half a second.
 func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.SignedRoot, error) {
+	s, err := c.root(ctx, options...)
+	if err == nil {
+		c.log.give(s.Epoch)
+	}
+	return s, err
+}
+
+// root is Root for the client's own use.
+func (c *Client) root(ctx context.Context, options ...ReadOption) (*verify.SignedRoot, error) {
 	r, err := c.newRead(append(slices.Clip(options), func(r *read) { r.builtOn = 0 }))
 	if err != nil {
 		return nil, err

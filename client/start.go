@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file gets a new client its first map and root, and its first answer in as few round trips as can be.
@@ -23,7 +24,13 @@ const (
 )
 
 func (c *Client) isReady(needRoot bool) bool {
-	return c.router.Table() != nil && (!needRoot || c.log.have().Set)
+	return c.hasMap() && (!needRoot || c.log.have().Set)
+}
+
+// hasMap reports whether the client has a map that is not of a cluster which has been handed over.
+func (c *Client) hasMap() bool {
+	t := c.router.Table()
+	return t != nil && verify.LogOf(t.Version) >= c.log.number.Load()
 }
 
 // ready makes sure that the client has a shard map, and with needRoot a root.
@@ -43,7 +50,7 @@ func (c *Client) start(ctx context.Context, needRoot bool, rooted func()) error 
 	}
 	defer c.starting.Release(1)
 	var group errgroup.Group
-	if c.router.Table() == nil {
+	if !c.hasMap() {
 		group.Go(func() error { return c.router.Load(limited, true) })
 	}
 	var err error
@@ -53,7 +60,10 @@ func (c *Client) start(ctx context.Context, needRoot bool, rooted func()) error 
 	if err == nil {
 		rooted()
 	}
-	return cmp.Or(group.Wait(), err)
+	if err = cmp.Or(group.Wait(), err); err == nil && !c.hasMap() { // The root has shown a hand-over.
+		err = c.router.Load(limited, true)
+	}
+	return err
 }
 
 // An earlyReply is a seed's reply about a key. It is checked as any other, once the client has a root.

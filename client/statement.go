@@ -19,6 +19,9 @@ func (c *Client) Statement(ctx context.Context, minEpoch uint64) (*verify.Signed
 		data, err := n.Fetch(ctx, httpwire.PathStatement, &q, nil)
 		return &httpwire.Annexed{Statement: data}, err
 	}, false)
+	if err == nil {
+		c.log.give(s.Epoch)
+	}
 	return s.SignedStatement, err
 }
 

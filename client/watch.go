@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,15 +88,16 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOp
 			return nil, err
 		}
 	}
-	routing.Raise(&c.log.shown, at.Epoch)
+	c.log.show(at.Epoch)
 	return &Watcher{client: c, keysOnly: options.KeysOnly, state: state, linked: true}, nil
 }
 
 // ResumeWatch returns a Watcher that goes on from a saved state, however old. Its
-// first Next proves that the root log has only grown since.
+// first Next proves that the root log has only grown since. If the config has come to list
+// the history of some watched keys, that step and all later ones bring their versions.
 func (c *Client) ResumeWatch(state *WatchState, keysOnly bool) *Watcher {
 	if s, _, err := c.log.checkSigned(state.Signed.Bytes()); err == nil { // Otherwise Next says what is wrong.
-		routing.Raise(&c.log.shown, s.Epoch)
+		c.log.show(s.Epoch)
 	}
 	return &Watcher{client: c, keysOnly: keysOnly, state: state}
 }
@@ -196,7 +198,7 @@ func (w *Watcher) leap(ctx context.Context, last uint64, take func(uint64, []Cha
 
 // latestUpTo returns a survey that has at least the root of the latest epoch, or of last if that is earlier.
 func (w *Watcher) latestUpTo(ctx context.Context, last uint64) (*survey, error) {
-	signed, err := w.client.Root(ctx, MinEpoch(w.state.Signed.Epoch+1))
+	signed, err := w.client.root(ctx, MinEpoch(w.state.Signed.Epoch+1))
 	if err != nil {
 		return nil, err
 	} else if last == math.MaxUint64 {
@@ -244,9 +246,9 @@ func (w *Watcher) step(ctx context.Context, last uint64, take func(uint64, []Cha
 // the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind.
 func (w *Watcher) learnLatest(ctx context.Context) error {
 	next := w.state.Signed.Epoch + 1
-	latest, err := w.client.Root(ctx, MinEpoch(next))
+	latest, err := w.client.root(ctx, MinEpoch(next))
 	if errors.Is(err, ErrStale) || errors.Is(err, ErrFutureEpoch) {
-		if newest, failure := w.client.Root(ctx, AtEpoch(max(next, w.client.log.have().N))); failure == nil {
+		if newest, failure := w.client.root(ctx, AtEpoch(max(next, w.client.log.have().N))); failure == nil {
 			latest, err = newest, nil
 		}
 	}
@@ -277,7 +279,7 @@ func (c *Client) checkInLog(ctx context.Context, s *verify.SignedRoot) error {
 		Pace: c.asker.RootPace, Sealed: true, Blameless: true,
 		Nodes: func(int) []*remote.Node { return c.router.AnyNodes() },
 		Fetch: func(ctx context.Context, n *remote.Node) (*struct{}, error) {
-			return new(struct{}), c.link(ctx, n, tip, s.Checkpoint, nil)
+			return new(struct{}), c.link(ctx, n, tip, s, nil)
 		},
 		Accept: func(context.Context, *remote.Node, *struct{}) error { return nil },
 	}.Run(ctx, c.asker)
@@ -303,7 +305,7 @@ func (w *Watcher) surveyAt(ctx context.Context, epoch uint64) (found *survey, er
 			return nil, err
 		}
 	}
-	signed, err := w.client.Root(ctx, AtEpoch(epoch))
+	signed, err := w.client.root(ctx, AtEpoch(epoch))
 	return &survey{signed: signed}, err
 }
 
@@ -319,9 +321,18 @@ func (w *Watcher) stateUnder(ctx context.Context, found *survey, take func(uint6
 	if err != nil {
 		return nil, err
 	}
-	if signed.Root != state.Signed.Root && !state.RootsOnly {
+	wider, err := w.widen(ctx, signed)
+	if err != nil {
+		return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
+	}
+	if found = cmp.Or(wider, found); wider != nil || signed.Root != state.Signed.Root && !state.RootsOnly {
 		c := comparison{w.client, state.Signed.Header, signed.Header, w.keysOnly}
 		pass := func(part []Change) error {
+			for i := range part {
+				if err := w.client.refuseUnlisted(ctx, part[i].Key, signed.Epoch); err != nil {
+					return err
+				}
+			}
 			if err := audit.add(part); err != nil {
 				return err
 			}
@@ -337,13 +348,14 @@ func (w *Watcher) stateUnder(ctx context.Context, found *survey, take func(uint6
 		}
 	}
 	state.Signed = signed
-	if err := audit.end(&state); err != nil {
+	if err := audit.end(&state, wider != nil); err != nil {
 		return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
 	}
 	return &state, nil
 }
 
 func (w *Watcher) moveTo(state *WatchState) *Update {
+	w.client.log.give(state.Signed.Epoch)
 	key, since := w.client.Key(), w.state.Signed.Epoch
 	update := &Update{Since: since, Signed: state.Signed, Lost: !key.Precedes(since, state.Signed.Epoch)}
 	update.NetOnly = key.EpochsBetween(since, state.Signed.Epoch) > 0 && !w.KeepsHistoryFrom(since)

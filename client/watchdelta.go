@@ -24,7 +24,7 @@ type watchDelta struct {
 	splices    []splice // in key order
 }
 
-// A splice replaces neighbouring pages by others that cover the same keys.
+// A splice replaces neighbouring pages by others that cover the same keys, and perhaps their versions.
 type splice struct {
 	at, dropped int // at counts the pages as they are after the splices before
 	changes     []Change
@@ -91,9 +91,9 @@ func commonEnd(a, b []watchedPage) (i, j int) {
 	return len(a), len(b)
 }
 
-// isUntouched reports whether later, which covers the same keys, is p as a watcher carried it over.
+// isUntouched reports whether later, which starts at the same key, is p as a watcher carried it over.
 func (p *watchedPage) isUntouched(later *watchedPage) bool {
-	return p.slot == later.slot && p.shard.Number == later.shard.Number &&
+	return p.slot == later.slot && p.shard.Number == later.shard.Number && bytes.Equal(p.hi, later.hi) &&
 		bytes.Equal(p.shard.Lo, later.shard.Lo) && bytes.Equal(p.shard.Hi, later.shard.Hi) &&
 		len(p.records) == len(later.records) && (len(p.records) == 0 || &p.records[0] == &later.records[0])
 }

@@ -91,10 +91,10 @@ func checkHeld(prefixes kept.Prefixes, s *WatchState) error {
 	for i := range s.pages {
 		for _, r := range s.pages[i].records {
 			p := keptAt(prefixes, r.Key, s.Signed.Epoch)
-			if p == nil {
+			of, isVersion := kept.KeyOf(r.Key)
+			if p == nil || !isVersion && !s.follows(kept.Start(of)) { // The next step takes in that key's versions.
 				continue
 			}
-			of, isVersion := kept.KeyOf(r.Key)
 			if !bytes.Equal(of, key) {
 				if first {
 					return badHistory(key, "has no version")
@@ -118,8 +118,19 @@ func checkHeld(prefixes kept.Prefixes, s *WatchState) error {
 	return nil
 }
 
+// pagesFrom returns the pages that end after key.
+func (s *WatchState) pagesFrom(key []byte) []watchedPage {
+	return s.pages[sort.Search(len(s.pages), func(i int) bool { return page.Below(key, s.pages[i].hi) }):]
+}
+
+// follows reports whether key is among the watched ones.
+func (s *WatchState) follows(key []byte) bool {
+	pages := s.pagesFrom(key)
+	return len(pages) > 0 && bytes.Compare(pages[0].lo, key) <= 0
+}
+
 func (s *WatchState) stateOf(key []byte) keyState {
-	records := s.pages[sort.Search(len(s.pages), func(i int) bool { return page.Below(key, s.pages[i].hi) })].records
+	records := s.pagesFrom(key)[0].records
 	if i, found := findRecord(records, key); found {
 		return records[i].ValueHash
 	}
@@ -225,10 +236,10 @@ func (a *audit) endKey() error {
 	return a.follows(a.older.stateOf(a.key))
 }
 
-// end follows the step's last change.
-func (a *audit) end(newer *WatchState) error {
+// end follows the step's last change. With widened, the step has taken in versions that the older state lacked.
+func (a *audit) end(newer *WatchState, widened bool) error {
 	begins := func(p kept.Prefix) bool { return a.older.Signed.Epoch < p.From && p.From <= a.epoch }
-	if err := a.endKey(); err != nil || a.isLost == nil && !slices.ContainsFunc(a.prefixes, begins) {
+	if err := a.endKey(); err != nil || a.isLost == nil && !widened && !slices.ContainsFunc(a.prefixes, begins) {
 		return err
 	}
 	return checkHeld(a.prefixes, newer)

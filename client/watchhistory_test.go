@@ -84,7 +84,7 @@ func TestAnAuditorSeesWhatTwoReplicasDoToAHistory(t *testing.T) {
 		for part := range slices.Chunk(differences(older.asRange().Records, newer.asRange().Records), 1) {
 			err = cmp.Or(err, a.add(part))
 		}
-		if err = cmp.Or(err, a.end(newer.at(20))); errors.Is(err, ErrBadHistory) != test.bad {
+		if err = cmp.Or(err, a.end(newer.at(20), false)); errors.Is(err, ErrBadHistory) != test.bad {
 			t.Errorf("%s: got %v", name, err)
 		}
 		if err := checkHeld(w.client.kept, newer.at(20)); (err != nil) != test.badAlone {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -33,7 +34,7 @@ func (o *WatchOptions) spans(history kept.Prefixes) ([]verify.Span, error) {
 	if len(o.Prefix) > 0 || len(prefixes)+len(o.Keys) == 0 {
 		prefixes = append(slices.Clip(prefixes), o.Prefix)
 	}
-	var all, joined []verify.Span
+	var all []verify.Span
 	for _, prefix := range prefixes {
 		q := verify.Prefix(bytes.Clone(prefix))
 		if err := q.Validate(); err != nil {
@@ -48,20 +49,26 @@ func (o *WatchOptions) spans(history kept.Prefixes) ([]verify.Span, error) {
 		end := append(bytes.Clone(key), 0)
 		if len(key) == MaxKeyBytes {
 			end = page.PrefixEnd(key)
-		} else if history.Of(key) != nil && kept.ValidateKey(key) == nil {
-			end[len(key)] = 1
 		}
 		all = append(all, verify.Span{Start: bytes.Clone(key), End: end})
 	}
 	slices.SortFunc(all, func(a, b verify.Span) int { return bytes.Compare(a.Start, b.Start) })
-	for _, span := range all {
+	return withVersions(all, history, math.MaxUint64), nil
+}
+
+// withVersions has sorted spans take in the versions of each of their keys that is kept at an epoch, and joins those that touch.
+func withVersions(spans []verify.Span, history kept.Prefixes, epoch uint64) (joined []verify.Span) {
+	for _, span := range spans {
+		if key, among := kept.KeyOf(span.End); among && keptAt(history, key, epoch) != nil && kept.ValidateKey(key) == nil && bytes.Compare(span.Start, key) <= 0 {
+			span.End = kept.End(key)
+		}
 		if n := len(joined) - 1; n < 0 || len(joined[n].End) > 0 && bytes.Compare(joined[n].End, span.Start) < 0 {
 			joined = append(joined, span)
 		} else if len(joined[n].End) > 0 && page.Below(joined[n].End, span.End) {
 			joined[n].End = span.End
 		}
 	}
-	return joined, nil
+	return joined
 }
 
 // commonPrefix returns the longest prefix that all of o's keys have.
@@ -98,9 +105,37 @@ func (c *Client) IsWatchOf(s *WatchState, options WatchOptions) bool {
 		return s.RootsOnly == options.RootsOnly
 	}
 	spans, err := options.spans(c.kept)
-	return err == nil && slices.EqualFunc(spans, spansOf(s.pages), func(a, b verify.Span) bool {
-		return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End)
+	return err == nil && sameSpans(spans, withVersions(s.Spans(), c.kept, math.MaxUint64))
+}
+
+func sameSpans(a, b []verify.Span) bool {
+	return slices.EqualFunc(a, b, func(a, b verify.Span) bool { return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) })
+}
+
+// widen returns the survey that takes in the versions of the watched keys, or nil if the watcher has them. It lacks them if it
+// began with a config from before their history was kept. Those up to its own epoch are no changes.
+func (w *Watcher) widen(ctx context.Context, signed *verify.SignedRoot) (*survey, error) {
+	if len(w.client.kept) == 0 {
+		return nil, nil
+	}
+	held := w.state.Spans()
+	spans := withVersions(held, w.client.kept, signed.Epoch)
+	if sameSpans(spans, held) {
+		return nil, nil
+	}
+	pages, err := w.client.firstPages(ctx, spans, signed.Epoch, new(asking.Patience))
+	if err != nil {
+		return nil, err
+	}
+	changes := slices.DeleteFunc(differences(recordsOf(w.state.pages), recordsOf(pages)), func(c Change) bool {
+		p := keptAt(w.client.kept, c.Key, signed.Epoch)
+		if p == nil || w.state.follows(c.Key) {
+			return false
+		}
+		_, wasMade := parseVersion(p, c.Key, c.ValueHash, w.state.Signed.Epoch)
+		return wasMade
 	})
+	return &survey{signed: signed, pages: pages, changes: changes}, nil
 }
 
 // isSparse reports whether s is best surveyed. Over many epochs it is if one request will do, or it has only
@@ -156,7 +191,7 @@ func (c *Client) firstPages(ctx context.Context, spans []verify.Span, epoch uint
 // what every node gathers. But nodes that are overloaded are not asked for more.
 func hasSlowerWay(ctx context.Context, err error) bool {
 	code := remote.CodeOf(err)
-	return ctx.Err() == nil && code != httpwire.Overloaded && !errors.Is(err, ErrWrongRegistry) && !errors.Is(err, ErrNotWitnessed)
+	return ctx.Err() == nil && code != httpwire.Overloaded && !errors.Is(err, ErrWrongRegistry) && !errors.Is(err, ErrNotWitnessed) && !remote.IsFork(err)
 }
 
 // A survey is all of a watcher's pages under a later root, and how they differ. It may have only the root.

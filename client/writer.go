@@ -162,6 +162,11 @@ func (w *writer) witness(writes []*pending) {
 func (w *writer) finish(writes []*pending) {
 	var weight int64
 	w.witness(writes)
+	for _, p := range writes {
+		if p.decided() {
+			w.client.log.give(p.last.epoch)
+		}
+	}
 	finished := len(writes)
 	for _, p := range writes {
 		if p.isPart() {

@@ -21,6 +21,7 @@ import { Singles } from "./singles.js";
 import { inSlices } from "./steps.js";
 import { Surveyor, type When } from "./survey.js";
 import { Together } from "./together.js";
+import { Unlisted } from "./unlisted.js";
 import { Verifier } from "./verifier.js";
 import { Watcher, type WatchSource } from "./watch.js";
 import { commonPrefix, prefixEnd, spansOfNames } from "./watched.js";
@@ -50,7 +51,7 @@ export interface ClientOptions extends NodeOptions {
   witnesses?: WitnessPolicy;
   /** The `history` of a client config: the prefixes whose history is kept. It is trusted, as the registry key is. */
   history?: readonly KeptPrefix[];
-  /** It is told when the registry has been restored from a backup that lacked an epoch which this client, or its `signedRoot`, had seen. */
+  /** It is told when the registry has been restored from a backup that lacked an epoch which this client had returned, or had been given as `signedRoot` or in a watch's state. */
   onLoss?: (loss: Loss) => void;
 }
 
@@ -184,6 +185,7 @@ export class Client {
   readonly log: Follower;
   private readonly surveyor: Surveyor;
   private readonly singles: Singles;
+  private readonly unlisted: Unlisted;
   private readonly roots = new Together<undefined, TrustedRoot>();
 
   private constructor(
@@ -194,6 +196,7 @@ export class Client {
     this.nodes = nodes;
     this.log = log;
     this.singles = new Singles(nodes, log.verifier.scheme);
+    this.unlisted = new Unlisted(nodes, log.verifier.kept);
     this.surveyor = new Surveyor(nodes, log, this.checkEpoch.bind(this));
   }
 
@@ -224,7 +227,9 @@ export class Client {
   /** Fetches and checks a signed root. */
   async root(options: ReadOptions = {}): Promise<Header> {
     options = parseOptions(options, READ_OPTIONS);
-    return headerOf(await this.fetchRoot(this.when(options), options.signal));
+    const root = await this.fetchRoot(this.when(options), options.signal);
+    this.log.give(root.header.epoch);
+    return headerOf(root);
   }
 
   /** Proves a key's record, or its absence. Calls that are made together share requests and checks. */
@@ -252,6 +257,13 @@ export class Client {
 
   /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next`, or `end: next` if descending, at `header.epoch`. */
   async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
+    const answer = await this.rangeWithUnlisted(options);
+    await this.unlisted.refuse(answer.records, answer.header.epoch, options.signal);
+    return answer;
+  }
+
+  /** @internal It is `range`, but lists the versions that the config does not know as such. */
+  async rangeWithUnlisted(options: RangeOptions): Promise<RangeAnswer & Proven> {
     options = parseOptions(options, RANGE_OPTIONS);
     const question = questionOf(options);
     const hidden = hiddenBy(this.verifier.kept, question, options.epoch);
@@ -293,9 +305,10 @@ export class Client {
     return answer;
   }
 
-  /** Throws unless some epochs have led to a root's. Its versions say nothing of one that a hand-over has undone. */
+  /** Every answer passes here. It throws unless some epochs have led to its root's, whose versions say nothing of one that a hand-over has undone. */
   private checkStayed({ epoch }: Header, ...past: number[]): void {
     for (const earlier of past) if (!this.verifier.precedes(earlier, epoch)) throw new LostEpochError(earlier);
+    this.log.give(epoch);
   }
 
   private async prove(question: RangeQuestion, options: ReadOptions): Promise<RangeAnswer & Proven> {
@@ -313,18 +326,22 @@ export class Client {
     const exact = Array.from(keys ?? [], keyOf);
     if (starts.length + exact.length === 0) throw new RangeError("give at least one key or prefix");
     const [spans, root] = [spansOfNames(starts, exact, this.verifier.kept), await this.trustedRoot(when)];
-    return Watcher.start(this.watchSource(), commonPrefix([...starts, ...exact]), spans, { keysOnly, checkHistory }, root, when.signal);
+    const watcher = await Watcher.start(this.watchSource(), commonPrefix([...starts, ...exact]), spans, { keysOnly, checkHistory }, root, when.signal);
+    this.log.give(root.header.epoch);
+    return watcher;
   }
 
   /**
    * Returns a Watcher that goes on from what `Watcher.save` returned, however old that is, in a root log that has
-   * only grown since. The state's records are believed, so keep it where nobody else can write.
+   * only grown since. The state's records are believed, so keep it where nobody else can write. If the config
+   * has come to list the history of some watched keys, the first step and all later ones bring their versions.
    */
   async resumeWatch(state: Uint8Array, options: ResumeOptions = {}): Promise<Watcher> {
     const { signal, ...how } = parseOptions(options, RESUME_OPTIONS);
     const { prefix, signedRoot, pages } = decodeWatchState(state);
     await this.verifier.sealedRootAsync(signedRoot); // Otherwise the nodes would be blamed for it.
     const root = await this.nodes.ask(signal, (node) => this.log.link(node, signedRoot));
+    this.log.give(root.header.epoch);
     return new Watcher(this.watchSource(), prefix, how, root, pages);
   }
 
@@ -333,6 +350,8 @@ export class Client {
       nodes: this.nodes,
       verifier: this.verifier,
       newestVerifier: () => this.verifier,
+      unlisted: this.unlisted,
+      give: this.log.give.bind(this.log),
       held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
       root: (when) => this.trustedRoot(when),
       scan: ({ lo, hi }, what, epoch, signal, most) => this.scan({ start: lo, end: hi, ...what }, { epoch, signal }, most),

@@ -163,7 +163,7 @@ export class Courier {
   private async fetchRoutes(): Promise<Routes | undefined> {
     // A map is fetched again only when it is in doubt, so another seed is asked.
     if (this.lastRoutes) this.client.nodes.demote(this.lastRoutes.source);
-    const routes = await Routes.fetch(this.client.nodes, this.port.closed, this.lastRoutes, this.port.dates.now.epoch).catch(() => undefined);
+    const routes = await Routes.fetch(this.client, this.port.closed, this.lastRoutes, this.port.dates.now.epoch).catch(() => undefined);
     this.lastRoutes = routes ?? this.lastRoutes;
     if (routes) for (const part of [...Object.values(this.lanes), this.resends]) part.follow(routes);
     return routes;
@@ -181,6 +181,11 @@ export class Courier {
     const wasFresh = this.port.dates.now.fresh;
     const [routes] = await Promise.all([fetching, this.port.dates.refresh().catch(() => undefined)]);
     if (wasFresh) await this.port.dates.areComing();
+    if (routes && this.client.log.hasEnded(routes.version)) {
+      this.client.log.tellOfHandover(routes.source);
+      if (this.fetching === fetching) this.fetching = undefined;
+      return this.attempt(writes, ended, commit);
+    }
     const { now } = this.port.dates;
     if (!now.fresh) {
       for (const p of writes) [p.last, p.failedAt] = [NO_ROOT, undefined];

@@ -205,6 +205,7 @@ export class Dates {
   private take(signed: Uint8Array, awaited: boolean): SealedStatement {
     const known = this.known.find((each) => equal(each.signed, signed));
     const [statement, last, at] = [known?.statement ?? this.client.log.checkStatement(signed), this.newest, performance.now()];
+    this.client.log.refuseEnded(statement.epoch, "statement");
     // Retired sealers can sign anything for an epoch of theirs.
     if (statement.epoch < this.client.verifier.lastSuccession) throw new StaleRootError(`the statement of epoch ${statement.epoch} is from sealers that have retired`);
     if (known) return statement;

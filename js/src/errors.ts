@@ -17,6 +17,17 @@ export class StaleRootError extends Error {
   override readonly name = "StaleRootError";
 }
 
+/** @internal What a node offered is of a root log that a hand-over has ended. */
+export class EndedLogError extends StaleRootError {}
+
+/** A range or a watch has met a version under a prefix that the option `history` lacks. A saved watch goes on with a newer config. */
+export class OldConfigError extends Error {
+  override readonly name = "OldConfigError";
+  constructor(readonly prefix: string) {
+    super(`the history of ${JSON.stringify(prefix.slice(0, 80))} is kept: the config is from before keep-history, so get a newer one from the operator`);
+  }
+}
+
 /** The epoch was lost when the registry was restored from its backup. */
 export class LostEpochError extends Error {
   override readonly name = "LostEpochError";
@@ -62,6 +73,8 @@ export class RefusedError extends Error {
   nodes: readonly NamedNode[] = [];
   /** The wait that it asks for, or 0. */
   retryAfterMs = 0;
+  /** @internal The newest that the node says it knows, or 0. */
+  epoch = 0;
 
   constructor(
     /** The HTTP API's error code, such as `future_epoch`. */

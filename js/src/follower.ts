@@ -2,7 +2,8 @@
 
 import type { Checkpoint, Header, Loss } from "./answers.js";
 import { equal } from "./bytes.js";
-import { ForkError, must, RefusedError, StaleRootError } from "./errors.js";
+import { EndedLogError, ForkError, must, RefusedError, StaleRootError } from "./errors.js";
+import { Herald } from "./herald.js";
 import type { Connection, Query, Reply, ReplyHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import type { Growth, Relays } from "./relays.js";
@@ -32,6 +33,12 @@ export class Follower {
   private grewAt = performance.now();
   /** The newest epoch that a statement has shown. */
   private confirmed = 0;
+  /** The newest epoch of anything that the caller has had, and the root log in which it was last told of a loss. */
+  private given = 0;
+  private toldInLog = 0;
+  /** The URL of the node that sent the head. */
+  private source: string | undefined;
+  private readonly herald: Herald;
   private readonly byEpoch = new Map<number, TrustedRoot>();
   private readonly checks = new Set<{ verifier: Verifier; signedRoot: Uint8Array; result: Promise<ProvenRoot> }>();
 
@@ -42,31 +49,64 @@ export class Follower {
     private readonly nodes: Nodes,
     private readonly onLoss?: (loss: Loss) => void,
   ) {
+    this.herald = new Herald(nodes);
+    nodes.onFailure = ({ node, error }) => {
+      if (error instanceof EndedLogError || (error instanceof RefusedError && error.epoch > 0 && this.hasEnded(error.epoch))) this.tellOfHandover(node);
+    };
     if (!signedRoot) return;
     // It only ties the client to its log and backs no answer, so it may be from before a witness was required.
     const { verifier: extended, ...root } = verifier.sealedRoot(signedRoot);
     this.head = root;
     this.verifier = extended;
     this.forgetLost();
+    this.give(lastOf(root));
+  }
+
+  /** Notes an epoch that the caller gets or holds. If it is lost, or once it is, the caller is told. What the client takes for its own use is not given. */
+  give(epoch: number): void {
+    if (this.verifier.isLost(epoch)) this.report(epoch);
+    else this.given = Math.max(this.given, epoch);
+  }
+
+  /** Tells of the loss of an epoch, unless the caller has been told of one since the last hand-over. */
+  private report(seen: number): void {
+    const [handover, log] = [this.verifier.lostBy(seen), logOf(this.verifier.lastSuccession)];
+    if (!handover || this.toldInLog === log) return;
+    this.toldInLog = log;
+    this.onLoss?.({ base: handover.base, baseTimeMs: handover.baseTimeMs, seen });
+  }
+
+  /** Reports whether an epoch, or the version of a map, is of a root log that a hand-over has ended. */
+  hasEnded(number: number): boolean {
+    return logOf(number) < logOf(this.verifier.lastSuccession);
+  }
+
+  /** Throws if a node's word is of such a log. */
+  refuseEnded(number: number, what: string): void {
+    if (this.hasEnded(number)) throw new EndedLogError(`its ${what} is of the cluster that was lost when the registry was restored`);
+  }
+
+  /** Has the node at a URL stop, if it is of the old cluster. */
+  tellOfHandover(url: string): void {
+    this.herald.tell(url, this.verifier.registryKey);
   }
 
   /** Takes up a verifier that knows of more successions. */
   private follow(verifier: Verifier): void {
     const before = this.verifier;
     this.verifier = verifier;
-    if (logOf(verifier.lastSuccession) > logOf(before.lastSuccession)) this.forgetLost();
+    if (!this.hasEnded(before.lastSuccession)) return;
+    this.forgetLost();
+    if (this.source !== undefined) this.tellOfHandover(this.source);
+    if (!before.isLost(this.given)) this.report(this.given);
   }
 
-  /** Goes back to the last root that has stayed, with which a new log must be consistent, and reports what has not. */
+  /** Goes back to the last root that has stayed, with which a new log must be consistent. */
   private forgetLost(): void {
     const { verifier } = this;
-    const seen = Math.max(this.have ?? 0, this.confirmed);
-    const handover = verifier.lostBy(seen);
-    if (!handover) return;
     for (const [epoch, root] of this.byEpoch) if (verifier.isLost(lastOf(root))) this.byEpoch.delete(epoch);
     if (this.head && verifier.isLost(lastOf(this.head))) this.head = [...this.byEpoch.values()].sort((a, b) => lastOf(a) - lastOf(b)).at(-1);
-    this.confirmed = 0;
-    this.onLoss?.({ base: handover.base, baseTimeMs: handover.baseTimeMs, seen });
+    if (verifier.isLost(this.confirmed)) this.confirmed = 0;
   }
 
   /**
@@ -79,6 +119,7 @@ export class Follower {
 
   /** Throws a StaleRootError unless a trusted root is of minEpoch or later, and at most maxAgeMs old. */
   checkLatest({ epoch, timeMs }: Header, minEpoch: number, maxAgeMs: number): void {
+    this.refuseEnded(epoch, "root");
     if (epoch < minEpoch) throw new StaleRootError(`epoch ${epoch} is older than ${minEpoch}`);
     const seconds = (ms: number) => Math.round(ms / 1000);
     const [aheadMs, ageMs] = [timeMs - Date.now(), Math.max(Date.now() - timeMs, performance.now() - this.grewAt)];
@@ -105,8 +146,17 @@ export class Follower {
   }
 
   /** Returns a root that was saved earlier, once node has shown that it is in the log. It may be from before a witness was required, so it backs no answer. */
-  link(node: Connection, signedRoot: Uint8Array): Promise<TrustedRoot> {
-    return this.adopt(node, { signedRoot, have: undefined, consistency: [], saved: true });
+  async link(node: Connection, signedRoot: Uint8Array): Promise<TrustedRoot> {
+    for (;;) {
+      const { lastSuccession } = this.verifier;
+      try {
+        return await this.adopt(node, { signedRoot, have: undefined, consistency: [], saved: true });
+      } catch (error) {
+        // The node may be in a later log than both roots, and only its own root brings the hand-over.
+        if (!(error instanceof ForkError)) await this.fetch(node, {});
+        if (!this.hasEnded(lastSuccession)) throw error;
+      }
+    }
   }
 
   /** Fetches a root from node. The caller checks that it is the one it asked for. */
@@ -184,7 +234,7 @@ export class Follower {
       }
       if (verifier.isLost(lastOf(root))) {
         if (offer.saved) return root; // No log leads on from it.
-        throw new StaleRootError(`epoch ${lastOf(root)} was lost when the registry was restored`);
+        throw new EndedLogError(`epoch ${lastOf(root)} was lost when the registry was restored`);
       }
       const grows = !head || root.checkpoint.size > head.checkpoint.size;
       const [older, newer] = grows ? [head, root] : [root, head];
@@ -198,7 +248,7 @@ export class Follower {
       }
       if (this.verifier !== before || (grows && this.head !== head)) continue;
 
-      if (grows) [this.head, this.grewAt] = [root, performance.now()];
+      if (grows) [this.head, this.grewAt, this.source] = [root, performance.now(), offer.saved ? undefined : node.url];
       this.verifier = verifier;
       if (!offer.saved) this.byEpoch.set(root.header.epoch, root);
       for (const oldest of this.byEpoch.keys()) {

@@ -149,7 +149,7 @@ export function refusal(head: Head, body: string): RefusedError | ProxyError {
     must(reply.has("epoch") || reply.has("nodes"), "the reply is not one of the API's errors");
     const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");
     const nodes = reply.nodes();
-    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes, retryAfterMs: waitOfNode(head) });
+    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes, retryAfterMs: waitOfNode(head), epoch: reply.has("epoch") ? reply.integer("epoch") : 0 });
   } catch {
     return proxyError(head);
   }
@@ -188,13 +188,16 @@ function request(target: URL, init: { body?: Uint8Array<ArrayBuffer>; cache: Req
 }
 
 /** Makes a round trip that costs a node nothing. The path names nothing, and any reply will do. */
-export async function ping(url: string, guard: Guard | undefined): Promise<void> {
+export const ping = (url: string, guard: Guard | undefined) => sendAside(`${url}/v1/`, guard);
+
+/** Sends a request whose reply says nothing, and waits a short while for that. */
+export async function sendAside(target: string, guard: Guard | undefined, body?: Uint8Array<ArrayBuffer>): Promise<void> {
   const over = new AbortController();
   const timer = setTimeout(() => {
     over.abort();
   }, PING_TIMEOUT_MS);
   try {
-    await readBody(await request(new URL(`${url}/v1/`), { cache: "no-store", signal: over.signal }, guard), MAX_REFUSAL_BYTES);
+    await readBody(await request(new URL(target), { body, cache: "no-store", signal: over.signal }, guard), MAX_REFUSAL_BYTES);
   } finally {
     clearTimeout(timer);
     over.abort();

@@ -9,7 +9,7 @@ export type { AskedRange, Checkpoint, Header, HeldRecord, KeyAnswer, Loss, Part,
 export type { Change, KeyVersion } from "./audit.js";
 export { type BytesOrText, fromHex, toHex } from "./bytes.js";
 export { Client, type ClientOptions, type ClientState, type HistoryOptions, type Proven, type RangeOptions, type ReadOptions, type ResumeOptions, type WatchOptions } from "./client.js";
-export { type Failure, ForkError, HistoryError, LostEpochError, NoAnswerError, ProxyError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
+export { type Failure, ForkError, HistoryError, LostEpochError, NoAnswerError, OldConfigError, ProxyError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
 export type { History, KeptPrefix, Version } from "./history.js";
 export { betterVerdict, type OutcomeQuestion, type Outcomes, type OutcomeVerdict, txnVerdict } from "./outcome.js";
 export type { ReaderConfig } from "./config.js";

@@ -101,6 +101,9 @@ export class Nodes {
   /** Some nodes of the shard map, once it has been asked for. */
   private mapped: string[] | undefined;
 
+  /** @internal It hears of each attempt that fails. */
+  onFailure: ((failure: Failure) => void) | undefined;
+
   /** Relays are asked without the registry key's fingerprint. */
   constructor(
     private readonly options: NodeOptions,
@@ -268,13 +271,15 @@ export class Nodes {
     return { traffic, distances, throttle, guardOf, spending, registry: this.fingerprint.slice(0, REGISTRY_DIGITS) || undefined, signal, beganAt: performance.now(), sent: false };
   }
 
-  private readonly guardOf = (url: string) => (this.options.allowReferral || this.seeds.includes(url) ? undefined : this.reach.check);
+  /** @internal */
+  readonly guardOf = (url: string) => (this.options.allowReferral || this.seeds.includes(url) ? undefined : this.reach.check);
 
   /** Notes a node's failure. It throws one that no other node can make good: a fork, or the failure of all relays. */
   private failed(node: Connection, error: unknown): Failure {
     if (error instanceof ForkError || error instanceof NoAnswerError) throw error;
     const failure = { node: node.url, error: error as Error };
     if (error instanceof NotAskedError) return failure;
+    this.onFailure?.(failure);
     if (error instanceof RefusedError) this.away.delete(node.url);
     else {
       this.away.add(node.url);

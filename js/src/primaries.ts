@@ -10,13 +10,13 @@ import { setImmediate } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 import { compare, concat, fromHex, placeOf, toBigInt, toHex } from "./bytes.js";
+import type { Client } from "./client.js";
 import type { Dates } from "./dates.js";
 import { connectTo, headOf, USER_AGENT } from "./dial.js";
 import { Reader } from "./encoding.js";
 import { must, type NamedNode, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
 import { expectHost } from "./names.js";
-import type { Nodes } from "./nodes.js";
 import { type OfferedProof, type Outcomes, readOfferedProof } from "./outcome.js";
 import type { Guard } from "./reach.js";
 import { MAX_GROUP_WRITES, type Signer } from "./signing.js";
@@ -61,7 +61,7 @@ export class Routes {
   private constructor(
     /** The URL of the node that was asked for it. */
     readonly source: string,
-    private readonly version: number,
+    readonly version: number,
     private readonly shards: { lo: Uint8Array; url: string | undefined; backups: string[]; holders: NamedNode[]; name?: string }[],
   ) {}
 
@@ -69,10 +69,11 @@ export class Routes {
    * Returns a seed's map. It may be older than the last, whose version may be false. But a
    * seed that has not reached signedEpoch may be cut off, and then the last one stays.
    */
-  static fetch(nodes: Nodes, signal: AbortSignal, last: Routes | undefined, signedEpoch: number): Promise<Routes> {
+  static fetch({ nodes, log }: Client, signal: AbortSignal, last: Routes | undefined, signedEpoch: number): Promise<Routes> {
     return nodes.race(signal, async (node) => {
       const [map, root] = await Promise.all([node.get("map", {}), last && node.get("root", node.front ? { min_epoch: signedEpoch } : {}).catch(() => undefined)]);
       const [version, isBehind] = [map.integer("version"), !root || root.integer("epoch") < signedEpoch];
+      log.refuseEnded(version, "shard map");
       // A front may pass the two requests to different nodes, so there a root vouches only for the version that it names.
       if (last && node.front && version <= last.version && (!root || isBehind || version < root.integer("map_version"))) throw new Error("its shard map is old");
       if (last && isBehind && version < last.version) return new Routes(node.url, last.version, last.shards);

@@ -12,7 +12,7 @@ import { parseConfig, type PublisherConfig } from "./config.js";
 import { Courier } from "./courier.js";
 import { Dates } from "./dates.js";
 import { type DeletedRange, DeleteError, deleteRange, DeleteStoppedError, type Deletion } from "./deletion.js";
-import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
+import { Client, type ClientOptions, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
 import { isLargePart, type Large, LargeTurns } from "./large.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
@@ -46,7 +46,8 @@ const FOREIGN_ID: Verdict = { outcome: "refused", reason: "forbidden", detail: "
 export type { Check, DeletedRange, Deletion, PublisherConfig };
 export { DeleteError, DeleteStoppedError };
 
-export interface PublisherOptions {
+/** `onLoss` is also told if a restore has undone a write that this publisher has reported. */
+export interface PublisherOptions extends Pick<ClientOptions, "onLoss" | "onBadAnswer"> {
   /** For how long a write is sent again after refusals that may pass. The default is 10 seconds. */
   patienceMs?: number;
 }
@@ -82,7 +83,7 @@ export interface WriteResult extends Verdict {
   id: string;
 }
 
-const PUBLISHER_OPTIONS: Kinds<PublisherOptions> = { patienceMs: "number" };
+const PUBLISHER_OPTIONS: Kinds<PublisherOptions> = { patienceMs: "number", onLoss: "function?", onBadAnswer: "function?" };
 const WRITE_OPTIONS: Kinds<WriteOptions> = { ifAbsent: "boolean!", ifValueHash: "bytes!", retryOf: "string" };
 const WRITE: Kinds<Write> = { ...WRITE_OPTIONS, key: "bytes", value: "bytes", delete: "boolean?" };
 
@@ -149,10 +150,10 @@ export class Publisher {
 
   /** Takes the parsed client.json that `shardroot issue` wrote. It sends no request. */
   static async create(config: PublisherConfig, options: PublisherOptions = {}): Promise<Publisher> {
-    const { patienceMs = DEFAULT_PATIENCE_MS } = parseOptions(options, PUBLISHER_OPTIONS);
+    const { patienceMs = DEFAULT_PATIENCE_MS, ...listeners } = parseOptions(options, PUBLISHER_OPTIONS);
     const { reader, ca, certificate, key } = parseConfig(config);
     if (!ca || !certificate || !key) throw new RangeError("the config has no publisher's credential");
-    const client = await Client.create(reader);
+    const client = await Client.create({ ...reader, ...listeners });
     const [signer, rights] = [new Signer(ca, certificate, key), new Rights(certificate, client.verifier.kept)];
     return new Publisher(client, signer, rights, new Connections(ca, certificate, key, client.nodes.reach.check), patienceMs);
   }
@@ -335,6 +336,7 @@ export class Publisher {
   private resultOf(p: Pending, now = this.dates.now): WriteResult {
     p.ticket.redate(now);
     const result: WriteResult = { ...verdictOf(p), id: p.ticket.publicId };
+    if (result.epoch !== undefined) this.client.log.give(result.epoch);
     if (result.reason === "forbidden") result.detail ??= this.rights.whyForbidden();
     return result;
   }

@@ -17,7 +17,7 @@ import { list, withLength } from "./encoding.js";
 import { LostEpochError, must, NoAnswerError, StaleRootError } from "./errors.js";
 import type { TrustedRoot } from "./follower.js";
 import { Gap, type GapSource } from "./gap.js";
-import { meets } from "./history.js";
+import { keptAt, meets, stampOf } from "./history.js";
 import { afterHead, type Connection } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
@@ -25,8 +25,9 @@ import { choked, inPieces } from "./parallel.js";
 import { checkDiff, type Held, type ProvenPage, type RangeScan, recordOf, type Shown, type Statement } from "./range.js";
 import { inSlices, mapInSteps } from "./steps.js";
 import { CANNOT_COMPARE, codesOf, type HeldSpan, REQUEST_SPANS, type Survey } from "./survey.js";
+import type { Unlisted } from "./unlisted.js";
 import type { Verifier } from "./verifier.js";
-import { keptSince, spansOf } from "./watched.js";
+import { keptSince, keyWithoutVersions, spansOf, withVersions } from "./watched.js";
 import { encodeWatchState } from "./watchstate.js";
 
 /** Changed pages in one request. */
@@ -68,6 +69,8 @@ export interface Update {
 /** @internal What a watcher needs of its client. */
 export interface WatchSource extends GapSource {
   verifier: Verifier;
+  unlisted: Unlisted;
+  give(epoch: number): void;
   root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<TrustedRoot>;
   /** `most` is how many records the link carries in one request, as far as is known before and after. */
   scan(span: Span, what: { limit: number; keysOnly: boolean }, epoch: number, signal?: AbortSignal, most?: number): Promise<{ scan: RangeScan; most: number }>;
@@ -169,6 +172,16 @@ function suitsRange(held: readonly Held[], { pages }: RangeScan): boolean {
   return records.length < changed * KEY_COST_RECORDS && bytes <= changed * MOST_BYTES_PER_CHANGE;
 }
 
+/** Proves the keys and value hashes of spans. */
+async function firstPages(source: WatchSource, spans: readonly Span[], epoch: number, signal?: AbortSignal): Promise<ProvenPage[]> {
+  const survey = await source.survey(spans.map((span) => ({ ...span, records: [] })), { epoch, signal }, true);
+  const pages = await inPieces([[...spans.keys()]], 1, async ([i = 0]) => {
+    const scan = survey?.scans[i];
+    return (scan && !scan.rest ? scan : (await source.scan(spans[i] as Span, { limit: 0, keysOnly: true }, epoch, signal)).scan).pages;
+  });
+  return pages.flat();
+}
+
 /** The questions of one move that compare two epochs. There is a slower way around each. */
 class Shortcuts {
   /** The window is the same for all shards, so none is asked about again. A liar could make each question take long. */
@@ -202,7 +215,7 @@ export class Watcher {
   /** Whether the next move may reread values by range. That saves time and may waste bytes, so moves that fail take the two ways in turn. */
   private byRange = true;
 
-  private readonly spans: Span[];
+  private spans: Span[];
   private readonly keysOnly: boolean;
   private readonly checksHistory: boolean;
 
@@ -224,18 +237,15 @@ export class Watcher {
     if (!this.spans.some(({ lo, hi }) => !lo.includes(0) && kept.some((k) => meets(k.prefix, lo, hi)))) {
       throw new RangeError("the client's option history lists no prefix of the watched keys");
     }
-    checkHeld(kept, recordsOf(pages), root.header.epoch);
+    // The next step takes in the versions that the state lacks, and tests their keys.
+    const lacking = this.spans.flatMap((span) => keyWithoutVersions(span, kept, Infinity) ?? []);
+    checkHeld(kept, recordsOf(pages).filter(({ key }) => !lacking.some((other) => equal(key, other))), root.header.epoch);
   }
 
   /** @internal */
   static async start(source: WatchSource, prefix: Uint8Array, spans: readonly Span[], manner: Manner, root: TrustedRoot, signal?: AbortSignal): Promise<Watcher> {
-    const { epoch } = root.header;
-    const survey = await source.survey(spans.map((span) => ({ ...span, records: [] })), { epoch, signal }, true);
-    const pages = await inPieces([[...spans.keys()]], 1, async ([i = 0]) => {
-      const scan = survey?.scans[i];
-      return (scan && !scan.rest ? scan : (await source.scan(spans[i] as Span, { limit: 0, keysOnly: true }, epoch, signal)).scan).pages;
-    });
-    return new Watcher(source, prefix, manner, root, await inSlices(mapInSteps(pages.flat(), hold)));
+    const pages = await firstPages(source, spans, root.header.epoch, signal);
+    return new Watcher(source, prefix, manner, root, await inSlices(mapInSteps(pages, hold)));
   }
 
   private get at(): Header {
@@ -291,13 +301,16 @@ export class Watcher {
     if (this.moving) throw new Error("next or catchUp was called before the last call had ended");
     this.moving = true;
     try {
-      return this.take(await prove(signal));
+      const update = this.take(await prove(signal));
+      this.source.give(update.header.epoch);
+      return update;
     } finally {
       this.moving = false;
     }
   }
 
   private take({ root, pages, update }: Step): Update {
+    if (this.lacksVersions(root.header.epoch)) this.spans = spansOf(pages);
     [this.root, this.pages, this.byRange] = [root, pages, true];
     return update;
   }
@@ -381,12 +394,31 @@ export class Watcher {
       outcome(some, await this.refresh({ pages: some, moves: changed[shard]?.moves }, header, shortcuts, byRange, signal)));
   }
 
+  /** It does if it began with a config from before the history of some of its keys was kept. */
+  private lacksVersions(epoch: number): boolean {
+    const { kept } = this.source.verifier;
+    return kept.length > 0 && this.spans.some((span) => keyWithoutVersions(span, kept, epoch));
+  }
+
+  /** It is `compare` for a watcher that lacks versions, and takes those in. The ones up to its own epoch are no changes. */
+  private async widen({ epoch }: Header, signal?: AbortSignal) {
+    const { kept } = this.source.verifier;
+    const pages = await firstPages(this.source, withVersions(this.spans, kept, epoch), epoch, signal);
+    const changes = differences(recordsOf(this.pages), recordsOf(pages)).filter(({ key }) => {
+      const [under, stamp] = [keptAt(kept, key, epoch), stampOf(key)];
+      return !under || !stamp || (stamp.era === under.era && stamp.epoch > this.at.epoch) || this.spans.some((span) => within(key, span));
+    });
+    return [{ older: this.pages, pages: pages.map(hold), changes }];
+  }
+
   private async stepTo(root: TrustedRoot, survey: Surveyed | undefined, signal?: AbortSignal): Promise<Step> {
     const [{ header }, { kept }] = [root, this.source.verifier];
     const verifier = this.source.newestVerifier();
     const isLost = (epoch: number) => !verifier.precedes(epoch, header.epoch);
-    const results = await this.compare(header, survey, signal);
+    const widens = this.lacksVersions(header.epoch);
+    const results = await (widens ? this.widen(header, signal) : this.compare(header, survey, signal));
     const changes = results.flatMap((r) => r.changes);
+    await this.source.unlisted.refuse(changes, header.epoch, signal);
     if (!this.keysOnly) await this.fetchValues(changes, header, signal);
     const [since, gone] = [this.at.epoch, new Set(results.flatMap((r) => r.older))];
     const pages = joinPages([...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo)));
@@ -396,7 +428,7 @@ export class Watcher {
       const held = recordsOf([...gone]);
       if (isLost(since)) checkLoss(kept, changes, since, isLost);
       else checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
-      if (isLost(since) || kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
+      if (widens || isLost(since) || kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
     }
     const netOnly = verifier.firstAfter(since) < header.epoch && !keptSince(kept.filter(({ from }) => !verifier.isLost(from)), this.spans, since);
     return { root, pages, update: { since, header: { ...header, root: header.root.slice() }, netOnly, lost: isLost(since), ...takeVersions(kept, changes, since, header.epoch) } };

@@ -178,3 +178,22 @@ test("a range's delete leaves versions that its config does not know of", async 
   t.after(() => unaware.close());
   assert.deepEqual(await unaware.deleteRange({ start: "keys/z", end: "l" }), { deleted: 2, kept: 0 });
 });
+
+// The Go client has the same cases, in internal/testing/e2e/oldconfig_test.go.
+test("states and configs from before keep-history hide nothing", async () => {
+  const unaware = await Client.create({ ...options, history: [] });
+  const epoch = await write({ key: "keys/old", value: "first" });
+  const [saved, whole] = [(await unaware.watch({ keys: ["keys/old"], epoch })).save(), await unaware.watch({ prefix: "keys/old", epoch })];
+  await write({ key: "keys/old", value: "evil" });
+  const minEpoch = await write({ key: "keys/old", value: "first" }, { key: Uint8Array.of(...Buffer.from("keyx"), 0, ...Array(8).fill(0xff), 0xf0, 0), value: "it only looks like a version" });
+  await assert.rejects(unaware.range({ prefix: "keys/old", minEpoch }), { name: "OldConfigError" });
+  await assert.rejects(whole.catchUp(), { name: "OldConfigError" });
+  assert.equal((await unaware.range({ prefix: "keyx" })).records.length, 1);
+  for (const state of [saved, whole.save()]) {
+    const watcher = await publisher.client.resumeWatch(state, { checkHistory: true });
+    const { changes, versions, netOnly } = await watcher.catchUp();
+    assert.deepEqual([changes, versions.map(({ value }) => text(value)), netOnly], [[], ["first", "evil"], false]);
+    const again = await publisher.client.resumeWatch(watcher.save(), { checkHistory: true });
+    assert.deepEqual((await again.catchUp()).versions, []);
+  }
+});

@@ -13,7 +13,7 @@ class Standing:
 
     lost: bool = False
     """The answer was true, but a restore has undone its epoch. Only a Registry that has seen that restore can tell."""
-    lost_after: int | None = None
+    lost_after: int | None = field(default=None, compare=False)
     """Unless None, a restore has undone the epochs after this one, and earlier calls had seen some of those."""
 
 

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -82,13 +84,33 @@ func (a *app) abortAtLoss(loss client.Loss) {
 	}
 }
 
+// pastSignal returns a context that the first signal does not end. A loss does.
+func (a *app) pastSignal(ctx context.Context) context.Context {
+	if a.unaborted != nil {
+		return a.unaborted
+	}
+	return context.WithoutCancel(ctx)
+}
+
+// onSignal has a warning printed once a signal ends ctx, until stop is called.
+func (a *app) onSignal(ctx context.Context, warning string) (stop func() bool) {
+	return context.AfterFunc(ctx, func() {
+		if a.pastSignal(ctx).Err() == nil {
+			a.warn("%s; a second signal ends that", warning)
+		}
+	})
+}
+
 // clientError gives an error of the client its exit code.
 func clientError(err error) error {
 	refusal, refused := errors.AsType[*client.Refusal](err)
-	switch {
+	switch fork, forked := errors.AsType[*client.ForkError](err); {
+	case forked:
+		text := base64.StdEncoding.EncodeToString
+		return withCode(exitBadProof, fmt.Errorf("%w. Keep these two signed roots, in base64, as evidence: %s %s", err, text(fork.SignedRoots[0]), text(fork.SignedRoots[1])))
 	case errors.Is(err, client.ErrBadProof), errors.Is(err, verify.ErrInvalid):
 		return withCode(exitBadProof, err)
-	case refused && httpwire.Code(refusal.Code) != httpwire.NotFound, errors.Is(err, client.ErrReadOnly), errors.Is(err, client.ErrLost):
+	case refused && httpwire.Code(refusal.Code) != httpwire.NotFound, errors.Is(err, client.ErrReadOnly), errors.Is(err, client.ErrLost), errors.Is(err, client.ErrOldConfig):
 		return withCode(exitRefused, err)
 	}
 	return err

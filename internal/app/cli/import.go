@@ -93,8 +93,8 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	if feed, isFeed := source.(importer.Feed); isFeed && !options.Piped {
 		source = feed.Source // A file can be imported again.
 	} else if isFeed {
-		defer context.AfterFunc(ctx, func() { a.warn("importing until the watch ends; a second signal ends that") })()
-		ctx = context.WithoutCancel(ctx)
+		defer a.onSignal(ctx, "importing until the watch ends")()
+		ctx = a.pastSignal(ctx)
 	}
 	log := &importLog{app: a, progress: a.progress("Records sealed")}
 	summary, err := importer.Run(ctx, importer.Client{Client: c}, source, importer.Events{

@@ -35,9 +35,10 @@ type app struct {
 	witnesses client.Witnesses // in place of the config's
 	needGiven bool             // witnesses.Need is too, even if it is 0
 
-	// abort ends the command with an error, whatever it returns itself. It is nil in an app that Main has not made.
-	abort   func(error)
-	lookout *lookout // nil in an app that Main has not made
+	// abort ends the command with an error, whatever it returns itself, and ends unaborted. Both are nil in an app that Main has not made.
+	abort     func(error)
+	unaborted context.Context
+	lookout   *lookout // nil in an app that Main has not made
 }
 
 // The groups under which help lists commands.
@@ -67,16 +68,15 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if cmd, _, err := root.Find(args); err == nil && cmd.Annotations[runsProcess] != "" {
 		priority.RelaxTimers() // It could lose a signal that had been caught.
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	a.unaborted, a.abort = context.WithCancelCause(context.Background())
+	defer a.abort(nil)
+	ctx, stop := signal.NotifyContext(a.unaborted, os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	ctx, a.abort = context.WithCancelCause(ctx)
-	defer a.abort(nil)
-
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
-	if cause, aborted := errors.AsType[*exitError](context.Cause(ctx)); aborted {
+	if cause, aborted := errors.AsType[*exitError](context.Cause(a.unaborted)); aborted {
 		err = cause
 	}
 	if a.awaitLookout(); err == nil {

@@ -180,7 +180,7 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 	}
 	for w.watcher == nil {
 		err := w.start(ctx, c, saved)
-		if errors.Is(err, client.ErrBadProof) || errors.Is(err, client.ErrWrongRegistry) || errors.Is(err, errGone) || errors.Is(err, errUnsaved) {
+		if endsWatch(err) || errors.Is(err, errUnsaved) {
 			return err
 		} else if err != nil && !w.pause(ctx, "not started", err) {
 			return w.stoppedEarly()
@@ -233,6 +233,11 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 
 // errGone marks a failure that waiting cannot mend.
 var errGone = errors.New("it cannot be proven any more")
+
+// endsWatch reports whether another try would fail as well.
+func endsWatch(err error) bool {
+	return errors.Is(err, client.ErrBadProof) || errors.Is(err, client.ErrWrongRegistry) || errors.Is(err, client.ErrOldConfig) || errors.Is(err, errGone)
+}
 
 // errUnsaved marks a failure of the log, which ends the watch.
 var errUnsaved = errors.New("cannot keep what was proven")
@@ -370,7 +375,7 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 			failure = fmt.Errorf("%w: %w", errGone, failure)
 		}
 		switch {
-		case errors.Is(failure, client.ErrBadProof), errors.Is(failure, client.ErrWrongRegistry), errors.Is(failure, errGone):
+		case endsWatch(failure):
 			return errors.Join(failure, w.out.Settle())
 		case errors.Is(failure, client.ErrOutsideWindow) && w.bounded:
 			// If --until is sealed, the next try aims at it, and there is no later epoch to fall back on.

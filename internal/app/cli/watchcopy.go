@@ -127,8 +127,8 @@ func (w *watch) copySteps(ctx context.Context) error {
 	if err := w.log.Save(); err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { w.warn("waiting for the copy to seal its last changes; a second signal ends that") })()
-	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer w.onSignal(ctx, "waiting for the copy to seal its last changes")()
+	ctx, stop := context.WithCancel(w.pastSignal(ctx))
 	queue, read := make(recordQueue), make(chan error, 1)
 	go func() {
 		defer close(queue)

@@ -228,6 +228,8 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 		case r.From != nil && s.receive(ctx, r):
 			s.account()
 			return nil
+		case remote.IsFork(s.failures[r.From]): // No other node can make that good, and the caller must get the evidence.
+			return s.failures[r.From]
 		case ctx.Err() != nil:
 			return s.giveUp(ctx)
 		case s.shortcutFailed():
@@ -523,6 +525,9 @@ func (s *asking[T]) record(n *remote.Node, err error) {
 }
 
 func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
+	if s.asker.OnFailure != nil {
+		s.asker.OnFailure(n, err)
+	}
 	if s.record(n, err); errors.Is(err, remote.ErrNotSent) {
 		s.credit, s.transient = s.credit+1, true
 		return

@@ -28,6 +28,8 @@ type Config struct {
 	Shards    ShardMap
 	// OnBadAnswer, unless nil, is told of each answer that did not verify.
 	OnBadAnswer func(nodeURL string, err error)
+	// OnFailure, unless nil, is told of each attempt that failed. It must not block.
+	OnFailure func(*remote.Node, error)
 }
 
 // An Asker runs the asks of one client. It is safe for concurrent use.

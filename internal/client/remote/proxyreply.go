@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -74,7 +75,7 @@ func Failure(base string, reply http1.Reply) error {
 		Epoch *uint64 `json:"epoch"`
 	}
 	if reply.Status != http.StatusOK && len(reply.Body) <= MaxErrorBytes && json.Unmarshal(reply.Body, &e) == nil && e.Code != "" && (e.Epoch != nil || e.Nodes != nil) {
-		return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes, wait: waitOfNode(reply.Header)}
+		return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, epoch: *cmp.Or(e.Epoch, new(uint64)), others: e.Nodes, wait: waitOfNode(reply.Header)}
 	}
 	return &ProxyReply{
 		URL: base, Status: reply.Status, RetryAfter: retryAfter(reply.Header.Get("Retry-After")),

@@ -23,12 +23,29 @@ var (
 	ErrClosed        = errors.New("the client is closed")
 )
 
+// A ForkError shows that the sealers have signed two different root logs of one size.
+type ForkError struct {
+	Size        uint64
+	SignedRoots [2][]byte // the one that the client had, and the other
+}
+
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("the sealers have signed two different logs of size %d", e.Size)
+}
+
+// IsFork reports whether err holds a ForkError.
+func IsFork(err error) bool {
+	_, is := errors.AsType[*ForkError](err)
+	return is
+}
+
 // A Refusal is the error of a read that a node declined to answer.
 type Refusal struct {
 	Node    string // its URL
 	Code    string // as the HTTP API lists them, such as "recovering"
 	Message string // the node's own words
 
+	epoch  uint64 // the newest that the node knows, or zero
 	others []httpwire.Node
 	wait   time.Duration // zero unless the node names one
 }
@@ -60,6 +77,14 @@ func CodeOf(err error) httpwire.Code {
 		return httpwire.Code(r.Code)
 	}
 	return ""
+}
+
+// EpochOf returns the newest epoch that the refusal in err says its node knows, or zero.
+func EpochOf(err error) uint64 {
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		return r.epoch
+	}
+	return 0
 }
 
 // ErrNotSent marks the failure of a read that never left, since the node had just failed or refused others in that way.

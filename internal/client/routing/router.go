@@ -16,6 +16,7 @@ import (
 type Router struct {
 	asker   *asking.Asker
 	signed  func() uint64
+	check   func(version uint64) error
 	changed func()
 
 	current atomic.Pointer[Table] // nil until the first load
@@ -39,13 +40,16 @@ type refresher struct {
 }
 
 // Start gives the router its asker, before any other call. signed returns the newest epoch that is
-// known to be signed, and changed is called after each new table.
-func (r *Router) Start(k *asking.Asker, signed func() uint64, changed func()) {
-	r.asker, r.signed, r.changed = k, signed, changed
+// known to be signed, check refuses the map of a cluster that has been handed over, and changed is called after each new table.
+func (r *Router) Start(k *asking.Asker, signed func() uint64, check func(version uint64) error, changed func()) {
+	r.asker, r.signed, r.check, r.changed = k, signed, check, changed
 }
 
 // Table returns the current table, or nil until the first has been loaded.
 func (r *Router) Table() *Table { return r.current.Load() }
+
+// Source returns the node that sent t.
+func (t *Table) Source() *remote.Node { return t.source }
 
 // install makes changes to base the current table. A nil base stands for the
 // empty table, and then the result replaces even a higher version.

@@ -107,7 +107,9 @@ func (r *Router) Load(ctx context.Context, afresh bool, first ...*remote.Node) e
 			return r.fetchMap(ctx, n, q, reached)
 		},
 		Accept: func(_ context.Context, n *remote.Node, m *httpwire.Map) error {
-			if err := r.install(base, &m.Map, n, r.asker.Directory, r.signed()); err != nil {
+			if err := r.check(m.Version); err != nil {
+				return fmt.Errorf("%s: %w", n.URL, err)
+			} else if err := r.install(base, &m.Map, n, r.asker.Directory, r.signed()); err != nil {
 				return fmt.Errorf("%s: %w", n.URL, err)
 			}
 			if r.current.Load() != base {

@@ -251,9 +251,21 @@ func testListingsHideVersions(t *testing.T, c *Cluster, sh, unaware shell) {
 		slices.Reverse(want)
 	}
 	sh.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 4)
-	unaware.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 604)
+	wantRecordsWithVersions := func(want int) {
+		t.Helper()
+		got := 0
+		for segment, err := range c.Client.Range(t.Context(), verify.Prefix([]byte("keys/many/")), client.WithVersions(), client.MinEpoch(pinnedWrite(t, c, "other", "1"))) {
+			Check(t, err)
+			got += len(segment.Records)
+		}
+		if got != want {
+			t.Errorf("got %d records and versions, want %d", got, want)
+		}
+		unaware.text(t, 4, "range", "--prefix", "keys/many/", "--keys-only").want(t, 4, "from before keep-history")
+	}
+	wantRecordsWithVersions(604)
 	sh.last(t, 0, "delete", "--prefix", "keys/many/").want(t, "deleted", 4)
-	unaware.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 604)
+	wantRecordsWithVersions(604)
 }
 
 func testRestoreKeepsVersions(t *testing.T, sh, unaware shell) {

@@ -37,7 +37,7 @@ func StatusOf(err error) Status {
 	switch {
 	case err == nil:
 		return OK
-	case errors.Is(err, ErrBadInput):
+	case errors.Is(err, ErrBadInput), errors.Is(err, client.ErrOldConfig):
 		return BadInput
 	case errors.Is(err, client.ErrBadProof), errors.Is(err, verify.ErrInvalid):
 		return BadProof
@@ -53,7 +53,7 @@ func StatusOf(err error) Status {
 
 // A Registry checks and fetches proofs of one registry. It is safe for concurrent use.
 type Registry struct {
-	verifier  *verify.Verifier
+	verifier  *verify.Verifier // nil if there is a client
 	witnesses client.Witnesses
 	client    *client.Client // nil if the config names no node
 	lostAfter atomic.Pointer[uint64]
@@ -61,10 +61,10 @@ type Registry struct {
 
 // following returns the verifier with the hand-overs that fetches have shown.
 func (r *Registry) following() *verify.Verifier {
-	if r.client == nil || r.client.Key().Log() == r.verifier.Key().Log() {
+	if r.client == nil {
 		return r.verifier
 	}
-	return r.verifier.WithKey(r.client.Key())
+	return r.client.Verifier()
 }
 
 // Open takes the content of a client.json. It needs seeds or a front only for Fetch.
@@ -76,8 +76,8 @@ func Open(config []byte) (*Registry, error) {
 	r := &Registry{witnesses: c.Witnesses}
 	if len(c.Seeds) == 0 && c.Front == "" {
 		r.verifier, err = c.Verifier()
-	} else if r.client, err = client.New(c, client.Options{OnLoss: func(loss client.Loss) { r.lostAfter.Store(&loss.Base) }}); err == nil {
-		r.verifier = r.client.Verifier()
+	} else {
+		r.client, err = client.New(c, client.Options{OnLoss: func(loss client.Loss) { r.lostAfter.Store(&loss.Base) }})
 	}
 	if err := cmp.Or(err, c.Witnesses.Validate()); err != nil {
 		return nil, badInput(err)

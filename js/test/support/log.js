@@ -161,3 +161,47 @@ export class TestLog {
     return server.url;
   }
 }
+
+/** The log that a hand-over begins after an epoch of another. It has only its first root. */
+export class RestoredLog {
+  static START = 2 ** 40;
+
+  constructor(old, base) {
+    const [{ START }, sealers, { root, timeMs: baseTimeMs }] = [RestoredLog, newSealers(), old.headers[base]];
+    const history = hash(old.founding);
+    // The new sealers' keys are the recovery keys too.
+    const terms = bytes(varint(START), [0], encodeSealers(sealers), varint(base), varint(baseTimeMs), encodeSealers(sealers));
+    const appointment = majority(old.sealers, bytes("shardroot appointment 1\n", history, encodeSealers(sealers)));
+    const successions = list([bytes(terms, majority(sealers, bytes("shardroot hand-over 1\n", history, terms)), appointment)]);
+    const [timeMs, id, none] = [Date.now(), old.founding.subarray(16, 48), Buffer.alloc(32)];
+    this.kept = old.leaves(base + 1);
+    this.first = hash([0], "shardroot header 1\n", u64(START), root, u64(timeMs));
+    const head = this.hashOf(0, START + 1);
+    const text = `shardroot/${id.toString("hex")}/1\n${START + 1}\n${head.toString("base64")}\n`;
+    const body = bytes([1], none, varint(START), varint(timeMs), varint(START + 1), head, [0, 0], varint(START), [0], none, [0, 0, 0], none, [0]);
+    this.registryKey = bytes(old.founding, successions);
+    this.root = bytes([1], varint(START), root, varint(timeMs), varint(START + 1), head, list([this.hashOf(0, START)]), majority(sealers, text), [0], successions);
+    this.statement = bytes([1], body, majority(sealers, bytes("shardroot statement 1\n", id, body)), successions);
+  }
+
+  /** Returns the hash of the leaves from lo up to hi. Those of lost epochs are empty. */
+  hashOf(lo, hi) {
+    if (hi - lo === 1) return lo === RestoredLog.START ? this.first : (this.kept[lo] ?? hash([0]));
+    const middle = lo + half({ length: hi - lo });
+    const left = this.hashOf(lo, middle);
+    return hash([1], left, lo >= this.kept.length && hi <= RestoredLog.START && hi - middle === middle - lo ? left : this.hashOf(middle, hi));
+  }
+
+  subproof(end, lo, hi, whole) {
+    if (end === hi) return whole ? [] : [this.hashOf(lo, hi)];
+    const middle = lo + half({ length: hi - lo });
+    return end <= middle ? [...this.subproof(end, lo, middle, whole), this.hashOf(middle, hi)] : [...this.subproof(end, middle, hi, false), this.hashOf(lo, middle)];
+  }
+
+  answer({ pathname, searchParams }) {
+    const [epoch, number] = [RestoredLog.START, (name) => Number(searchParams.get(name))];
+    if (pathname === "/v1/statement") return { body: { epoch, statement: this.statement.toString("base64") } };
+    if (pathname === "/v1/consistency") return { body: { consistency: this.subproof(number("old_size"), 0, number("new_size"), true).map((h) => h.toString("hex")) } };
+    return { body: { epoch, signed_root: this.root.toString("base64") } };
+  }
+}
