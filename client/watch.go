@@ -44,8 +44,9 @@ type Update struct {
 	// Versions has those that came meanwhile under the prefixes of Config.History, by key and then
 	// newest first. Unlike Changes, it shows a key that was changed and changed back.
 	Versions []KeyVersion
-	// NetOnly says that epochs were passed over, and that some watched keys had no kept history in them. Nothing
-	// shows what values those had meanwhile, nor a record that came and went. Otherwise no change is hidden.
+	// NetOnly says that epochs were passed over, and that some watched keys had no kept history in them, or that the call
+	// leaves versions out. Nothing shows what values those had meanwhile, nor a record that came and went.
+	// Otherwise no change is hidden.
 	NetOnly bool
 	// Lost says that a hand-over has undone the epoch Since. Changes then also take back what was lost.
 	Lost bool
@@ -128,11 +129,14 @@ func (w *Watcher) CatchUp(ctx context.Context) (*Update, error) {
 
 // CatchUpInParts is to CatchUp as NextInParts is to Next. It stops at the epoch last, if that is before the latest.
 func (w *Watcher) CatchUpInParts(ctx context.Context, last uint64, take func(epoch uint64, part []Change) error) (*Update, error) {
-	return w.leap(ctx, last, w.withoutVersions(take))
+	return w.inParts(ctx, last, w.leap, take)
 }
 
+// A move is leap or step.
+type move func(ctx context.Context, last uint64, take func(uint64, []Change) error) (*Update, error)
+
 // whole makes a move, and gathers its parts.
-func (w *Watcher) whole(ctx context.Context, last uint64, move func(context.Context, uint64, func(uint64, []Change) error) (*Update, error)) (*Update, error) {
+func (w *Watcher) whole(ctx context.Context, last uint64, move move) (*Update, error) {
 	changes := map[uint64][]Change{}
 	update, err := move(ctx, last, func(epoch uint64, part []Change) error {
 		changes[epoch] = append(changes[epoch], part...)
@@ -155,7 +159,16 @@ func (w *Watcher) whole(ctx context.Context, last uint64, move func(context.Cont
 // them to take, in order and a few MiB at a time. Only the parts with the epoch of the Update count: the others,
 // and all of them after an error, are the start of a step that could not be proven to its end.
 func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch uint64, part []Change) error) (*Update, error) {
-	return w.step(ctx, last, w.withoutVersions(take))
+	return w.inParts(ctx, last, w.step, take)
+}
+
+// inParts makes a move, and passes its parts on.
+func (w *Watcher) inParts(ctx context.Context, last uint64, move move, take func(uint64, []Change) error) (*Update, error) {
+	update, err := move(ctx, last, w.withoutVersions(take))
+	if err == nil && !w.checksHistory && !w.state.RootsOnly {
+		update.NetOnly = w.client.Key().EpochsBetween(update.Since, update.Signed.Epoch) > 0
+	}
+	return update, err
 }
 
 // withoutVersions keeps the versions from take, unless the watcher checks them. It never passes one that a hand-over has removed.

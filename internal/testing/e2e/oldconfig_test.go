@@ -19,7 +19,7 @@ func TestStatesAndConfigsFromBeforeKeepHistoryHideNothing(t *testing.T) {
 	c, dir := Start(t), t.TempDir()
 	sh, old := shell{config: c.ConfigPath()}, shell{config: filepath.Join(dir, "old.json")}
 	Check(t, os.WriteFile(old.config, readFile(t, sh.config), 0o600))
-	unaware, options := Open(t, old.config), client.WatchOptions{Keys: names("k/a", "k/b", "w")}
+	unaware, options := Open(t, old.config), client.WatchOptions{Keys: names("k/a", "k/b")}
 	saveAt := func(epoch uint64) *client.WatchState {
 		return must(unaware.Watch(t.Context(), options, client.AtEpoch(epoch))).State()
 	}
@@ -52,6 +52,18 @@ func TestStatesAndConfigsFromBeforeKeepHistoryHideNothing(t *testing.T) {
 	}
 	if out := sh.text(t, 0, "watch", "--key=k/a", "--check-history", "--catch-up", state, fmt.Sprint("--until=", last)); strings.Count(out.Stdout, "version\t") != 2 {
 		t.Errorf("the command printed %s, want two versions", out.Stdout)
+	}
+
+	// A step in parts has versions only if it checks them, and otherwise says so.
+	for _, checks := range []bool{false, true} {
+		w, versions := c.Client.ResumeWatch(since, false), 0
+		if checks {
+			Check(t, w.CheckHistory())
+		}
+		update := must(w.CatchUpInParts(t.Context(), last, func(_ uint64, part []client.Change) error { versions += len(part); return nil }))
+		if checks && versions != 2 || update.NetOnly == checks {
+			t.Errorf("with checks %v there were %d versions, and NetOnly is %v", checks, versions, update.NetOnly)
+		}
 	}
 
 	// An old config gets no version as a record, and still gets a record that only looks like one.
