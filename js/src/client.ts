@@ -256,19 +256,14 @@ export class Client {
   }
 
   /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next`, or `end: next` if descending, at `header.epoch`. */
-  async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
-    const answer = await this.rangeWithUnlisted(options);
-    await this.unlisted.refuse(answer.records, answer.header.epoch, options.signal);
-    return answer;
-  }
-
-  /** @internal It is `range`, but lists the versions that the config does not know as such. */
-  async rangeWithUnlisted(options: RangeOptions): Promise<RangeAnswer & Proven> {
+  async range(options: RangeOptions = {}, /** @internal */ manner?: "with unlisted versions"): Promise<RangeAnswer & Proven> {
     options = parseOptions(options, RANGE_OPTIONS);
     const question = questionOf(options);
     const hidden = hiddenBy(this.verifier.kept, question, options.epoch);
     if (hidden.length > 0) question.hideVersions = hidden.map(({ prefix }) => prefix.slice());
-    return this.builtOn(options, await this.prove(question, notBefore(Math.max(0, ...hidden.map(({ from }) => from)), options)));
+    const answer = await this.prove(question, notBefore(Math.max(0, ...hidden.map(({ from }) => from)), options));
+    if (manner !== "with unlisted versions") await this.unlisted.refuse(answer.records, answer.header.epoch, options.signal);
+    return this.builtOn(options, answer);
   }
 
   /** Proves the versions of a key under a kept prefix, newest first. One root proves them, however old they are. */

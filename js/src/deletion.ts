@@ -56,7 +56,7 @@ async function* deletesOf(client: Client, { prefix, start, end }: Required<Delet
   let [listedBytes, next]: [number, BytesOrText | undefined] = [0, start];
   try {
     while (next !== undefined) {
-      const answer: RangeAnswer & Proven = await client.rangeWithUnlisted({ prefix, start: next, end, keysOnly: true, limit: GROUP_KEYS, epoch });
+      const answer: RangeAnswer & Proven = await client.range({ prefix, start: next, end, keysOnly: true, limit: GROUP_KEYS, epoch }, "with unlisted versions");
       next = answer.next;
       const writes = answer.records.map(({ key, valueHash }) => ({ key, delete: true, ifValueHash: valueHash }));
       for (let i = 0; i < writes.length; i += groupKeys) listed.push(writes.slice(i, i + groupKeys));

@@ -64,7 +64,7 @@ func importCommand(a *app) *cobra.Command {
 }
 
 func (a *app) importFile(ctx context.Context, path string, options importer.Options) error {
-	c, err := a.connect(a.bulkOptions())
+	c, err := a.openTarget(a.connect)
 	if err != nil {
 		return err
 	}
@@ -74,11 +74,8 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		return err
 	}
 	defer file.Close()
-	if options.Piped = !isRegularFile(file); options.Piped {
-		confirmer := a.confirmer(c)
-		defer confirmer.Close()
-		options.Register = a.registrar(ctx, c, confirmer)
-	}
+	options.Piped = !isRegularFile(file)
+	c.followWatches(ctx, &options)
 	options.Stored = func(key []byte) ([]byte, error) {
 		answer, err := c.Get(ctx, key)
 		if err != nil {
@@ -97,15 +94,15 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		ctx = a.pastSignal(ctx)
 	}
 	log := &importLog{app: a, progress: a.progress("Records sealed")}
-	summary, err := importer.Run(ctx, importer.Client{Client: c}, source, importer.Events{
+	summary, err := importer.Run(ctx, c, source, importer.Events{
 		BadLine: log.badLine, Unsealed: log.unsealed, Waits: a.warnOfWait,
 		Progress: func(s importer.Summary) { log.progress.set(s.Sealed, 0) },
 	})
 	log.progress.clear()
-	if advice := explainLack(ctx, c, log.lastReason); advice != "" {
+	if advice := explainLack(ctx, c.Client.Client, log.lastReason); advice != "" {
 		a.warn("%s", advice)
 	}
-	if err != nil {
+	if err = cmp.Or(err, c.advise(c.confirmer.CheckLoss(), 0)); err != nil {
 		err = stoppedImport(fmt.Errorf("%s: stopped before the end: %w", path, err), summary)
 	}
 	return cmp.Or(a.print(summary, "%s", describeImport(summary)), err, log.err, importError(summary))

@@ -40,9 +40,10 @@ type watch struct {
 	checkHistory   bool
 	catchUp        bool
 	client         *client.Client
-	copy           *client.Client // of --into, or nil
-	copied         bool           // an import has read the last run
-	versions       int            // that have been printed of the present step
+	copy           *copyTarget // of --into, or nil
+	owed           uint64      // up to this epoch, the copy needs a step to each
+	copied         bool        // an import has read the last run
+	versions       int         // that have been printed of the present step
 
 	log    *watchlog.Log
 	out    *watchlog.Output // It stands in for stdout.
@@ -95,7 +96,7 @@ func watchCommand(a *app) *cobra.Command {
 		if flags.Changed("into") {
 			if w.options.RootsOnly || w.options.KeysOnly {
 				return usageErrorf("--into needs --key or --prefix, and does not go with --keys-only")
-			} else if w.copy, err = a.connectCopy(*into); err != nil {
+			} else if w.copy, err = w.connectCopy(*into); err != nil {
 				return err
 			}
 			defer w.copy.Close()
@@ -112,7 +113,9 @@ func watchCommand(a *app) *cobra.Command {
 		}
 		defer func(stdout io.Writer) { w.out.Close(); a.stdout = stdout }(a.stdout)
 		a.stdout, w.copied = w.out, w.out.Confirmed
-		if err := w.checkSaved(); err != nil {
+		if w.copy == nil && w.out.Starves() {
+			return usageErrorf("%s feeds a copy, which would miss what this run prints. Give it --into, or --json and a pipe to import, or use another --state", w.statePath)
+		} else if err := w.checkSaved(); err != nil {
 			return err
 		}
 		w.named = flags.Changed("since")
@@ -193,24 +196,17 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 			return err
 		}
 	}
-	if w.copy != nil {
-		confirmer := w.confirmer(w.copy)
-		defer confirmer.Close()
-		if err := w.registerCopy(ctx, confirmer); err != nil {
-			return err
-		}
-	}
-	repeats := false
+	run := watchlog.Run{Source: w.source(), Spans: w.watcher.State().Spans(), CatchUp: w.catchUp}
 	if saved != nil {
-		repeats, err = w.repeatsChanges()
+		run.Repeats, err = w.repeatsChanges()
 	}
-	if err == nil && repeats && w.copy != nil {
-		err = w.outlastEarlierRun(ctx, w.copy)
+	if err == nil && w.copy != nil {
+		err = w.registerCopy(ctx, run)
 	}
 	if err != nil {
 		return err
 	}
-	if err := w.out.Start(repeats, w.showStart); err != nil {
+	if err := w.out.Start(run, w.showStart); err != nil {
 		return err
 	}
 	if err := w.flush(ctx); err != nil {
@@ -330,7 +326,7 @@ func (w *watch) addRange(ctx context.Context, c *client.Client, q verify.Questio
 func (w *watch) step(ctx context.Context) error {
 	var added uint64 // the epoch of the parts in the log
 	move := w.watcher.NextInParts
-	if w.catchUp {
+	if w.catchUp && w.watcher.State().Signed.Epoch >= w.owed {
 		move = w.watcher.CatchUpInParts
 	}
 	update, err := move(ctx, w.until, func(epoch uint64, part []client.Change) error {
@@ -417,7 +413,9 @@ func (w *watch) flush(ctx context.Context) error {
 	// Steps also share the wait for the copy's seal, or the watch could never catch up.
 	gather := max(saveInterval, time.Since(began))
 	err := w.out.Print(w.until, w.showChanges, w.endStep)
-	w.saveAt = time.Now().Add(gather)
+	if w.saveAt = time.Now().Add(gather); w.copy != nil {
+		return w.copy.advise(err, 0)
+	}
 	return err
 }
 

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
+	"slices"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/tools/importer"
@@ -20,14 +20,16 @@ import (
 // This file writes a watch's steps into another registry, before they count as printed. The watch does that itself with --into,
 // and otherwise an import at the end of its pipe.
 
-func (a *app) connectCopy(path string) (*client.Client, error) {
+func (w *watch) connectCopy(path string) (*copyTarget, error) {
 	config, err := client.LoadConfig(path)
 	if err != nil {
 		return nil, fmt.Errorf("--into: %w", err)
 	}
-	options := a.bulkOptions()
-	options.OnLoss = a.abortAtLoss
-	return client.New(config, options)
+	t, err := w.openTarget(func(options client.Options) (*client.Client, error) { return client.New(config, options) })
+	if err == nil {
+		t.patient, t.stateless = true, w.statePath == ""
+	}
+	return t, err
 }
 
 // A recordQueue is an importer.Source.
@@ -42,10 +44,17 @@ func (q recordQueue) Next() (importer.Record, error) {
 
 // checkCopy returns why the registry that c reads cannot be copied, or nil.
 func (w *watch) checkCopy(c *client.Client) error {
-	if w.copy != nil && w.copy.Verifier().Key().Fingerprint() == c.Verifier().Key().Fingerprint() {
+	if w.copy != nil && w.copy.Key().Fingerprint() == c.Key().Fingerprint() {
 		return usageErrorf("--into names the registry that is watched, where it would write old values over new ones")
 	}
 	return nil
+}
+
+// source names the watched registry together with the watched keys, in whatever order the flags give those.
+func (w *watch) source() string {
+	sorted := func(names [][]byte) [][]byte { return slices.SortedFunc(slices.Values(names), bytes.Compare) }
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", w.client.Key().Fingerprint(), sorted(w.options.Prefixes), sorted(w.options.Keys)))
+	return hex.EncodeToString(sum[:16])
 }
 
 // repeatsChanges reports whether an earlier run has left changes, which it may have begun to copy.
@@ -57,68 +66,26 @@ func (w *watch) repeatsChanges() (repeats bool, _ error) {
 	return repeats, err
 }
 
-// outlastEarlierRun waits for the writes that a run may have left on their way to a copy, which could land over this one's.
-func (a *app) outlastEarlierRun(ctx context.Context, to *client.Client) error {
-	a.warn("the last run ended with writes under way; waiting about a minute, until they can no longer be applied")
-	return to.AwaitEarlierWrites(ctx)
-}
-
-// confirmer returns the keeper of the bookmarks of the copy that c writes.
-func (a *app) confirmer(c *client.Client) *watchlog.Confirmer {
-	confirmer := &watchlog.Confirmer{
-		Target: fmt.Sprint(c.Verifier().Key().Fingerprint()),
-		Waits:  func() { a.warn("waiting for the import of the watch's last run to end") },
-	}
-	if home, err := os.UserHomeDir(); err == nil {
-		confirmer.Folder = filepath.Join(home, ".shardroot", "imports")
-	}
-	return confirmer
-}
-
-// registerCopy has --into stop at a gap, as an import does.
-func (w *watch) registerCopy(ctx context.Context, confirmer *watchlog.Confirmer) error {
-	err := w.out.RegisterCopy(ctx, confirmer)
+// registerCopy has --into stop where an import would, and wait for the writes of an earlier run.
+func (w *watch) registerCopy(ctx context.Context, run watchlog.Run) error {
+	r, err := w.out.RegisterCopy(ctx, &w.copy.confirmer, run)
 	gap, isGap := errors.AsType[*watchlog.GapError](err)
-	if errors.Is(err, watchlog.ErrOtherCopy) {
+	switch {
+	case errors.Is(err, watchlog.ErrOtherCopy):
 		return usageErrorf("%w, and this one would get only the later changes. Give it a new --state and --initial, "+
 			"or --since the epoch up to which it is whole, as after a restore", err)
-	} else if !isGap {
-		return err
-	} else if gap.End == 0 {
-		return fmt.Errorf("%w. If an import elsewhere has read them, run that pipe once more. If it stops, it names an epoch, and otherwise take the last that it reaches. "+
-			"Then run --into with a new --state, and with --since that epoch in place of --initial", gap)
+	case isGap && gap.End == 0 && !gap.Lost:
+		return fmt.Errorf("%w. If an import elsewhere has read them, first run that pipe once more, which knows what the copy has", w.copy.advise(err, w.log.Printed().Signed.Epoch+1))
+	case err != nil:
+		return w.copy.advise(err, 0)
 	}
-	return fmt.Errorf("%w. %s", gap, adviseOnGap(gap, confirmer.Folder))
-}
-
-// registrar returns the importer.Options.Register of an import that writes with c.
-func (a *app) registrar(ctx context.Context, c *client.Client, confirmer *watchlog.Confirmer) func(json.RawMessage) (func(uint64) error, error) {
-	return func(member json.RawMessage) (func(uint64) error, error) {
-		var offer watchlog.Offer
-		_ = json.Unmarshal(member, &offer) // Otherwise it names no file.
-		r, err := confirmer.Register(ctx, offer)
-		if gap, isGap := errors.AsType[*watchlog.GapError](err); isGap {
-			return nil, fmt.Errorf("%w. %s", gap, adviseOnGap(gap, confirmer.Folder))
-		} else if err != nil {
-			return nil, err
-		}
-		if r.Unreachable != nil {
-			a.warn("warning: %v. If this import is killed or fails, the next one stops, and says what to watch again. Use watch --into, which goes on by itself", r.Unreachable)
-		}
-		if r.Inherits {
-			err = a.outlastEarlierRun(ctx, c)
-		}
-		return r.Confirm, err
+	if w.owed = r.Owed(); w.owed > w.until {
+		return usageErrorf("the copy may have changes of epoch %d, which is after --until", w.owed)
 	}
-}
-
-func adviseOnGap(gap *watchlog.GapError, bookmarks string) string {
-	const again = "Wait a minute for the last import's writes, and run it again with a new --state and with --since "
-	if gap.End == 0 {
-		return fmt.Sprintf("An import keeps that in %s, which must outlast it. %s%d if you know that they were. Otherwise make the copy anew",
-			cmp.Or(bookmarks, "its home folder"), again, gap.Changed)
+	if w.copy.pollForLoss(ctx); r.Inherits {
+		return w.copy.outlastEarlierRun(ctx)
 	}
-	return fmt.Sprintf("%s%d in place of --initial. If that epoch can no longer be proven, make the copy anew", again, gap.End-1)
+	return nil
 }
 
 // copySteps returns nil once the copy has sealed every change that is yet to be printed.
@@ -126,6 +93,8 @@ func (w *watch) copySteps(ctx context.Context) error {
 	// A crash from here on leaves the steps in the log, and the next run writes the same again.
 	if err := w.log.Save(); err != nil {
 		return err
+	} else if err := w.out.AdmitSteps(w.until); err != nil {
+		return w.copy.advise(err, 0)
 	}
 	defer w.onSignal(ctx, "waiting for the copy to seal its last changes")()
 	ctx, stop := context.WithCancel(w.pastSignal(ctx))
@@ -134,7 +103,7 @@ func (w *watch) copySteps(ctx context.Context) error {
 		defer close(queue)
 		read <- w.queueChanges(ctx, queue)
 	}()
-	summary, err := importer.Run(ctx, importer.Client{Client: w.copy}, importer.Feed{Source: queue, GoesOn: true}, importer.Events{
+	summary, err := importer.Run(ctx, w.copy, importer.Feed{Source: queue, GoesOn: true}, importer.Events{
 		Unsealed: func(r importer.Record, result client.Result) { w.warn("%s: %v", w.showKey(r.Key), outcomeOf(result)) },
 		Progress: func(importer.Summary) {}, Waits: w.warnOfWait,
 	})

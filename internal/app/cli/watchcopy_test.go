@@ -24,7 +24,7 @@ func TestACopyDoesNotEndBeforeChangesThatItMayHave(t *testing.T) {
 		t.Fatal(err)
 	}
 	for until := uint64(1); until <= 4; until++ {
-		for _, into := range []*client.Client{nil, {}} {
+		for _, into := range []*copyTarget{nil, {}} {
 			err := (&watch{log: log, until: until, copy: into}).checkSaved()
 			if refused := into != nil && until < 3; (err != nil) != refused {
 				t.Errorf("--until %d, with a copy: %v: got %v", until, into != nil, err)

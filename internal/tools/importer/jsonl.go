@@ -23,6 +23,8 @@ type jsonSource struct {
 	in *lines
 	Options
 	confirm func(epoch uint64) error // of the present run of a watch, or nil
+	// These say whether Admit has been told of the present step, and whether that has had a record.
+	admitted, hasRecords bool
 	// openRanges is how many outputs of range --json have shown their first record, and not their last line.
 	openRanges int
 }
@@ -75,7 +77,12 @@ func (s *jsonSource) Next() (Record, error) {
 			return Record{}, &LineError{s.in.number, err}
 		}
 		record, err := newRecord(s.in.number, key, value)
-		record.Delete = l.deletes
+		if record.Delete = l.deletes; err == nil && s.confirm != nil && !s.admitted {
+			var step struct{ Epoch *uint64 }
+			if s.hasRecords = true; json.Unmarshal(line, &step) == nil && step.Epoch != nil {
+				err = s.admit(*step.Epoch)
+			}
+		}
 		return record, err
 	}
 }
@@ -83,16 +90,28 @@ func (s *jsonSource) Next() (Record, error) {
 // follow takes note of a line that names a root. If that ends a step which is to be confirmed, it returns the way to.
 func (s *jsonSource) follow(l *jsonLine) (_ func() error, err error) {
 	if l.startsWatch {
-		if s.confirm = nil; l.offer != nil && s.Register != nil {
+		if s.confirm, s.admitted, s.hasRecords = nil, false, false; l.offer != nil && s.Register != nil {
 			s.confirm, err = s.Register(l.offer)
 		}
 		return nil, err
 	}
 	confirm, epoch := s.confirm, uint64(0)
 	if confirm != nil && json.Unmarshal(l.stepTo, &epoch) == nil {
+		if err := s.admit(epoch); err != nil {
+			return nil, err
+		}
+		s.admitted, s.hasRecords = false, false
 		return func() error { return confirm(epoch) }, nil
 	}
 	return nil, nil
+}
+
+func (s *jsonSource) admit(epoch uint64) error {
+	if s.admitted || s.Admit == nil {
+		return nil
+	}
+	s.admitted = true
+	return s.Admit(epoch, s.hasRecords)
 }
 
 // afterTear returns the line with which a watch has started, if that follows the piece of one which an earlier

@@ -47,6 +47,8 @@ type Options struct {
 	// Register, unless nil, is given the member "confirm" of a watch's start line before any more is read. Unless
 	// it returns nil, Run calls the result with the epoch of each step whose lines are sealed, as all earlier ones are.
 	Register func(offer json.RawMessage) (confirm func(epoch uint64) error, err error)
+	// Admit, unless nil, is told of each such step once, at its first line.
+	Admit func(epoch uint64, hasRecords bool) error
 }
 
 // hexSuffix ends the name of a column that spells raw bytes in hex.

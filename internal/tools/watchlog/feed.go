@@ -1,8 +1,6 @@
 package watchlog
 
 import (
-	"slices"
-
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
 )
@@ -14,26 +12,44 @@ type feed struct {
 	name                       string
 	changedEnd, unconfirmedEnd uint64
 	into                       string // the Confirmer.Target of that copy
+	// Release 17d23150 wrote none of the rest.
+	leapEnd, beginEnd uint64
+	mark              string
 }
 
 func (f *feed) Walk(c *codec.C) {
 	c.String(&f.name)
 	codec.Uint(c, &f.changedEnd)
 	codec.Uint(c, &f.unconfirmedEnd)
-	c.String(&f.into)
+	if c.String(&f.into); c.Decoding() && c.Left() == 0 {
+		return
+	}
+	codec.Uint(c, &f.leapEnd)
+	codec.Uint(c, &f.beginEnd)
+	c.String(&f.mark)
 }
 
-// after returns the feed once the state has passed some steps, and those to the epochs before confirmedEnd are confirmed.
+// after returns the feed once the state has passed some steps, and a reader has confirmed a mark, which may be zero.
 // Whoever confirms has found no gap at its start, so that settles the earlier runs' changes too.
-func (f feed) after(steps []Step, confirmedEnd uint64) feed {
-	for _, step := range slices.Backward(steps) {
-		if step.Changes > 0 && f.name != "" {
-			f.changedEnd, f.unconfirmedEnd = step.To.Epoch+1, step.To.Epoch+1
-			break
+func (f feed) after(steps []Step, confirmed *mark) feed {
+	if f.name == "" {
+		return f
+	}
+	leapEnd := f.leapEnd
+	for _, step := range steps {
+		end := step.To.Epoch + 1
+		if step.Changes > 0 {
+			f.changedEnd, f.unconfirmedEnd = end, end
+		}
+		if step.To.Epoch > step.From.Signed.Epoch+1 {
+			f.leapEnd = end
 		}
 	}
-	if confirmedEnd >= f.unconfirmedEnd {
-		f.unconfirmedEnd = 0
+	// Steps of one epoch without changes leave the feed as it is, so they cost no entry.
+	if confirmed.end > 0 && confirmed.end >= f.unconfirmedEnd && (f.unconfirmedEnd > 0 || f.mark == "" || f.leapEnd > leapEnd) {
+		if f.unconfirmedEnd = 0; confirmed.target != (targetID{}) {
+			f.mark = string(codec.Append(nil, confirmed))
+		}
 	}
 	return f
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file decides when a step that was shown counts as printed, so that the state may pass it.
@@ -32,12 +33,14 @@ const (
 
 // An Output is where a Log's steps go. Everything that is printed must go through its Write.
 type Output struct {
-	log  *Log
-	to   io.Writer
-	pipe *os.File // nil unless the reader may confirm steps
-	file confirmations
-	run  string
-	copy *Registration // nil unless the watch itself writes a copy
+	log    *Log
+	to     io.Writer
+	pipe   *os.File // nil unless the reader may confirm steps
+	toFile bool     // an import may read the steps from a file
+	file   confirmations
+	run    string
+	isNew  bool          // the state
+	copy   *Registration // nil unless the watch itself writes a copy
 
 	// Confirmed says that the last run's reader had registered, and so may have applied steps that are unprinted.
 	Confirmed bool
@@ -48,13 +51,15 @@ type Output struct {
 
 // OpenOutput passes the steps that the last run's reader has confirmed. With offers, the reader of a pipe or a socket may confirm this run's.
 func (l *Log) OpenOutput(to io.Writer, offers bool) (_ *Output, err error) {
-	o := &Output{log: l, to: to, run: rand.Text()}
+	o := &Output{log: l, to: to, run: rand.Text(), isNew: l.state == nil}
 	if l.path == "" {
 		return o, nil
 	}
 	if file, ok := to.(*os.File); ok && offers {
 		if info, err := file.Stat(); err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 {
 			o.pipe = file
+		} else {
+			o.toFile = err == nil && info.Mode().IsRegular()
 		}
 	}
 	if o.file, err = openConfirmations(l.path, o.pipe != nil); err != nil || o.file.File == nil {
@@ -65,33 +70,94 @@ func (l *Log) OpenOutput(to io.Writer, offers bool) (_ *Output, err error) {
 		return o, nil
 	}
 	o.Confirmed = reader.run != ""
-	if err := l.pass(len(l.unprinted), reader.end, reader.end); err != nil {
+	if err := l.pass(len(l.unprinted), reader.end, &reader); err != nil {
 		return o, err
 	}
-	return o, l.setFeed(l.feed.after(nil, reader.end)) // A late reader confirms steps that were passed already.
+	return o, l.setFeed(l.feed.after(nil, &reader)) // A late reader confirms steps that were passed already.
+}
+
+// Starves reports whether the state has fed a copy, and no import could read what this output passes.
+func (o *Output) Starves() bool {
+	f := o.log.feed
+	return (f.into != "" || f.mark != "") && o.pipe == nil && !o.toFile
 }
 
 // RegisterCopy makes the watch its own reader, which c keeps the bookmark of. Each Print then confirms what it shows,
-// so the copy must have sealed that. It returns a *GapError if the copy may lack changes that the state has passed, or [ErrOtherCopy].
-func (o *Output) RegisterCopy(ctx context.Context, c *Confirmer) error {
-	f := o.log.feed
-	if f.into != "" && f.into != c.Target {
-		return ErrOtherCopy
+// so the copy must have sealed that. It returns [ErrOtherCopy], or fails as [Confirmer.Register] does.
+func (o *Output) RegisterCopy(ctx context.Context, c *Confirmer, run Run) (*Registration, error) {
+	if into := o.log.feed.into; into != "" && into != c.Target {
+		return nil, ErrOtherCopy
+	} else if err := o.nameFeed(); err != nil {
+		return nil, err
+	} else if err := o.log.Save(); err != nil { // Otherwise a crash would leave a bookmark that no state names.
+		return nil, err
 	}
+	offer := o.offer(run)
+	offer.File, offer.stateless = o.log.path, o.log.path == ""
 	o.copy = &Registration{owner: c, run: o.run}
-	if err := o.copy.resume(ctx, o.offer()); err != nil {
-		return err
+	if err := o.copy.resume(ctx, offer); err != nil {
+		return nil, err
 	}
+	f := o.log.feed
 	f.into = c.Target
-	return o.log.setFeed(f)
+	return o.copy, o.log.setFeed(f)
+}
+
+// AdmitSteps precedes the writing of the unprinted steps up to an epoch into the copy. It may return [ErrPassedOver].
+func (o *Output) AdmitSteps(last uint64) error {
+	for _, step := range o.log.unprinted {
+		if step.To.Epoch > last {
+			break
+		} else if err := o.copy.Admit(step.To.Epoch, step.Changes > 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ErrOtherCopy means that a state has passed its changes to another registry, so this one needs a state of its own.
 var ErrOtherCopy = errors.New("this state has been used to write a copy into another registry")
 
-func (o *Output) offer() Offer {
+// A Run has what an Offer has of the same names.
+type Run struct {
+	Source           string
+	Spans            []verify.Span
+	Repeats, CatchUp bool
+}
+
+// atEnd returns that of an Offer.
+func (o *Output) atEnd() uint64 {
+	if steps := o.log.unprinted; len(steps) > 0 && steps[0].Initial() {
+		return 0
+	}
+	return o.log.Printed().Signed.Epoch + 1
+}
+
+// nameFeed gives the state a feed, unless it has one.
+func (o *Output) nameFeed() error {
 	f := o.log.feed
-	return Offer{Run: o.run, Feed: f.name, ChangedEnd: f.changedEnd, UnconfirmedEnd: f.unconfirmedEnd}
+	if f.name != "" {
+		return nil
+	} else if f.name = rand.Text(); f.into == "" {
+		f.beginEnd = o.atEnd()
+	}
+	return o.log.setFeed(f)
+}
+
+func (o *Output) offer(run Run) Offer {
+	f := o.log.feed
+	offer := Offer{
+		Run: o.run, Repeats: run.Repeats, Source: run.Source, CatchUp: run.CatchUp, AtEnd: o.atEnd(), ReachedEnd: o.log.state.Signed.Epoch + 1,
+		Feed: f.name, ChangedEnd: f.changedEnd, UnconfirmedEnd: f.unconfirmedEnd, LeapEnd: f.leapEnd, BeginEnd: f.beginEnd, Mark: []byte(f.mark),
+	}
+	if offer.AtEnd == 0 {
+		offer.Spans = run.Spans[:min(len(run.Spans), maxOfferedSpans)]
+	}
+	if f.name == "" { // The state stays as client.ParseWatchState reads it.
+		offer.Feed, offer.OfFiles, offer.Resumes = run.Source, true, !o.isNew
+		offer.BeginEnd = offer.AtEnd
+	}
+	return offer
 }
 
 // Close saves nothing.
@@ -108,14 +174,16 @@ func (o *Output) Write(p []byte) (int, error) {
 }
 
 // Start saves the log, voids the confirmations of earlier runs, and has show write the start line. The offer may be nil.
-func (o *Output) Start(repeats bool, show func(*Offer) error) (err error) {
+func (o *Output) Start(run Run, show func(*Offer) error) (err error) {
 	var offer *Offer
+	if o.pipe != nil || o.toFile && o.log.feed.into != "" {
+		err = o.nameFeed()
+	}
+	if o.pipe != nil || o.toFile {
+		offer = new(o.offer(run))
+	}
 	if o.pipe != nil {
-		if o.log.feed.name == "" {
-			err = o.log.setFeed(feed{name: rand.Text(), into: o.log.feed.into})
-		}
-		offer = new(o.offer())
-		offer.File, offer.Repeats = o.file.Name(), repeats
+		offer.File = o.file.Name()
 	}
 	if err == nil {
 		err = o.log.Save()
@@ -159,20 +227,20 @@ func (o *Output) passCopied() error {
 	if err := o.copy.Confirm(epoch); err != nil {
 		return err
 	}
-	return o.log.pass(o.log.shown, math.MaxUint64, epoch+1)
+	return o.log.pass(o.log.shown, math.MaxUint64, &o.copy.feed.mark)
 }
 
 // pass moves the state past the shown steps that count as printed.
 func (o *Output) pass(patience time.Duration) error {
 	shown := o.log.unprinted[:o.log.shown]
 	if !slices.ContainsFunc(shown, func(s Step) bool { return s.Changes > 0 }) {
-		return o.log.pass(len(shown), math.MaxUint64, 0) // There is nothing to lose.
+		return o.log.pass(len(shown), math.MaxUint64, new(mark)) // There is nothing to lose.
 	}
 	o.plain = o.plain || o.isPlain(patience)
 	if _, reader := o.file.read(); reader.run != "" || !o.plain {
-		return o.log.pass(len(shown), reader.end, reader.end)
+		return o.log.pass(len(shown), reader.end, &reader)
 	}
-	return o.log.pass(len(shown), math.MaxUint64, 0)
+	return o.log.pass(len(shown), math.MaxUint64, new(mark))
 }
 
 // isPlain reports whether the reader has read on past the start line, and has not registered within registerTime.

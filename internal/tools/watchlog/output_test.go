@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
 // A piped is one run of a watch that prints into a pipe.
@@ -34,7 +35,7 @@ func startPiped(t *testing.T, path string) *piped {
 	if l.State() == nil {
 		check(t, l.Begin(stateAt(1), false, false))
 	}
-	check(t, p.Start(repeats, func(offer *Offer) error {
+	check(t, p.Start(Run{Repeats: repeats}, func(offer *Offer) error {
 		p.offer = *offer
 		_, err := fmt.Fprintln(p, "start")
 		return err
@@ -59,7 +60,7 @@ func (p *piped) read(bytes int) {
 }
 
 func (p *piped) register() (*Confirmer, *Registration) {
-	c := &Confirmer{Waits: func() {}}
+	c := &Confirmer{Copy: new(fakeCopy), Waits: func() {}}
 	p.Cleanup(c.Close)
 	r, err := c.Register(p.Context(), p.offer)
 	check(p.T, err)
@@ -108,7 +109,7 @@ func TestAConfirmationCountsOnlyForItsOwnRun(t *testing.T) {
 	second := startPiped(t, path)
 	check(t, r.Confirm(3))
 	ctx, cancel := context.WithCancel(t.Context())
-	if _, err := (&Confirmer{Waits: cancel}).Register(ctx, second.offer); !errors.Is(err, context.Canceled) {
+	if _, err := (&Confirmer{Copy: new(fakeCopy), Waits: cancel}).Register(ctx, second.offer); !errors.Is(err, context.Canceled) {
 		t.Errorf("beside the last run's reader: got %v, want a wait", err)
 	}
 	old.Close()
@@ -139,7 +140,7 @@ func TestAReaderStopsAtARunThatBeginsAfterChangesWhichItLacks(t *testing.T) {
 				if c.remote {
 					p.offer.File += "-elsewhere"
 				}
-				confirmer := &Confirmer{Folder: folder}
+				confirmer := &Confirmer{Copy: new(fakeCopy), Folder: folder}
 				r, err := confirmer.Register(t.Context(), p.offer)
 				return confirmer, r, err
 			}
@@ -170,15 +171,15 @@ func TestAReaderStopsAtARunThatBeginsAfterChangesWhichItLacks(t *testing.T) {
 
 func TestRemoteReadersOfOneFeedTakeTurnsForEachCopy(t *testing.T) {
 	folder, offer := t.TempDir(), Offer{Run: "1", Feed: "a"}
-	holder, other := &Confirmer{Folder: folder}, &Confirmer{Folder: folder, Target: "other"}
+	holder, other := &Confirmer{Copy: new(fakeCopy), Folder: folder}, &Confirmer{Copy: new(fakeCopy), Folder: folder, Target: "other"}
 	for _, c := range []*Confirmer{holder, other} {
 		_, err := c.Register(t.Context(), offer)
 		check(t, err)
 		defer c.Close()
 	}
-	waiter := &Confirmer{Folder: folder, Waits: func() {
+	waiter := &Confirmer{Copy: new(fakeCopy), Folder: folder, Waits: func() {
 		holder.Close()
-		later := &Confirmer{Folder: folder}
+		later := &Confirmer{Copy: new(fakeCopy), Folder: folder}
 		defer later.Close()
 		_, err := later.Register(t.Context(), Offer{Run: "3", Feed: "a"})
 		check(t, err)
@@ -194,7 +195,7 @@ func TestAnOfferLeadsToNoOtherFile(t *testing.T) {
 	check(t, os.WriteFile(other, []byte("mine"), 0o600))
 	p.register()
 	for _, offer := range []Offer{{}, {File: other}, {File: other, Run: p.offer.Run}, {File: dir}, {File: other + "2"}, {File: p.offer.File, Run: "x"}, p.offer} {
-		r, err := new(Confirmer).Register(t.Context(), offer)
+		r, err := (&Confirmer{Copy: new(fakeCopy)}).Register(t.Context(), offer)
 		check(t, err)
 		if check(t, r.Confirm(2)); !errors.Is(r.Unreachable, ErrUnreachable) {
 			t.Errorf("%+v: got %v, want it refused", offer, r.Unreachable)
@@ -227,7 +228,7 @@ func TestAReaderThatALaterRunOvertakesStopsUnlessItHasTheLock(t *testing.T) {
 	holder, _ := first.register()
 	first.kill()
 	second := startPiped(t, path)
-	waiter := &Confirmer{Waits: func() {
+	waiter := &Confirmer{Copy: new(fakeCopy), Waits: func() {
 		second.kill()
 		startPiped(t, path)
 	}}
@@ -245,7 +246,7 @@ func TestAReaderDoesNotGoByAnothersConfirmations(t *testing.T) {
 	p := startPiped(t, path)
 	p.step(1)
 	for _, target := range []string{"quick", "killed"} {
-		c := &Confirmer{Folder: folder, Target: target}
+		c := &Confirmer{Copy: new(fakeCopy), Folder: folder, Target: target}
 		r, err := c.Register(t.Context(), p.offer)
 		if check(t, err); target == "quick" {
 			check(t, r.Confirm(2))
@@ -253,7 +254,7 @@ func TestAReaderDoesNotGoByAnothersConfirmations(t *testing.T) {
 		c.Close()
 	}
 	p.kill()
-	c := &Confirmer{Folder: folder, Target: "killed"}
+	c := &Confirmer{Copy: new(fakeCopy), Folder: folder, Target: "killed"}
 	defer c.Close()
 	if _, err := c.Register(t.Context(), startPiped(t, path).offer); !errors.As(err, new(*GapError)) {
 		t.Errorf("got %v, want a gap", err)
@@ -264,7 +265,7 @@ func TestAReaderDoesNotGoByAnothersConfirmations(t *testing.T) {
 func TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations(t *testing.T) {
 	path, folder := filepath.Join(t.TempDir(), "state"), t.TempDir()
 	register := func(p *piped) error {
-		c := &Confirmer{Folder: folder}
+		c := &Confirmer{Copy: new(fakeCopy), Folder: folder}
 		defer c.Close()
 		p.offer.File += "-elsewhere"
 		_, err := c.Register(t.Context(), p.offer)
@@ -277,7 +278,7 @@ func TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations(t *testing.T) {
 	p.step(1)
 	p.kill()
 	check(t, os.Remove(path+".confirmed"))
-	if err := register(startPiped(t, path)); !reflect.DeepEqual(err, &GapError{Changed: 3}) {
+	if err := register(startPiped(t, path)); !reflect.DeepEqual(gapIn(err), &GapError{Changed: 3, End: 2}) {
 		t.Errorf("got %v, want a gap up to epoch 3", err)
 	}
 }
@@ -288,7 +289,7 @@ func TestAFeedOutlastsARewriteOfItsLog(t *testing.T) {
 	_, r := p.register()
 	check(t, r.Confirm(2))
 	p.step(2 * slackBytes)
-	want := feed{name: p.offer.Feed, changedEnd: 3}
+	want := feed{name: p.offer.Feed, changedEnd: 3, beginEnd: 2, mark: string(codec.Append(nil, &r.feed.mark))}
 	if got := afterCrash(t, p.log).feed; got != want || p.log.recorded > slackBytes {
 		t.Errorf("after it has shrunk to %d bytes: got %+v, want %+v", p.log.recorded, got, want)
 	}

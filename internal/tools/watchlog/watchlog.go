@@ -246,7 +246,7 @@ func (l *Log) showParts(step *Step, part func(*Step, []client.Change) error) err
 // Print saves the steps, and shows those up to the epoch last: each part of a step, and then its end.
 // A crash may make it show the last of them again, which leaves a copy as it is.
 func (l *Log) Print(last uint64, part func(*Step, []client.Change) error, end func(*Step) error) error {
-	return l.show(last, part, end, func() error { return l.pass(l.shown, math.MaxUint64, 0) })
+	return l.show(last, part, end, func() error { return l.pass(l.shown, math.MaxUint64, new(mark)) })
 }
 
 // show is Print for the steps that have not been shown. It leaves it to after, which follows each, to pass them.
@@ -271,13 +271,13 @@ func (l *Log) show(last uint64, part func(*Step, []client.Change) error, end fun
 }
 
 // pass durably counts as printed those of the first n steps that lead to an epoch before end.
-// Those before confirmedEnd are confirmed. One write of the marks moves both the state and its feed.
-func (l *Log) pass(n int, end, confirmedEnd uint64) error {
+// confirmed is what a reader has said of them. One write of the marks moves both the state and its feed.
+func (l *Log) pass(n int, end uint64, confirmed *mark) error {
 	n = sort.Search(n, func(i int) bool { return l.unprinted[i].To.Epoch >= end })
 	if n == 0 {
 		return nil
 	}
-	if err := l.setFeed(l.feed.after(l.unprinted[:n], confirmedEnd)); err != nil {
+	if err := l.setFeed(l.feed.after(l.unprinted[:n], confirmed)); err != nil {
 		return err
 	}
 	l.marks.printed = l.unprinted[n-1].end + 1
