@@ -22,6 +22,6 @@ Found by: a tester (a model), on real processes
 **A third case.** The same `--initial --state S --into` command was given the config of a new registry, as its user would after restoring the copy. It ran on without a word, and that registry had 86 of 286 records.
 Pointed back at the first, it left out what it had written to the second. The state now names the registry that `--into` writes, and refuses any other (`TestAStateThatHasFedOneRegistryFeedsNoOther`).
 
-**Limit.** A new, empty registry that a pipe feeds from an old state gets only the later changes, unless the state has changes that nobody confirmed. Without a mark in the copy, that looks the same as a copy whose bookmark is gone.
+A new, empty registry that a pipe feeds from an old state is [a bug of its own](old-state-feeds-a-new-registry.md).
 
 **Test.** `TestAReaderStopsAtAGapInAStateThatHasLostItsConfirmations` has the first case, and `TestARemoteImportStopsAtAGapAndSaysHowToFillIt` has both. See also `TestAFeedOutlastsARewriteOfItsLog` and `TestAStateThatIsMovedBesideAnothersConfirmationsRepeatsItsSteps`.

@@ -36,8 +36,8 @@ export class Follower {
   /** The newest epoch of anything that the caller has had, and the root log in which it was last told of a loss. */
   private given = 0;
   private toldInLog = 0;
-  /** The URL of the node that sent the head. */
-  private source: string | undefined;
+  /** The node that sent the head. */
+  private source: Connection | undefined;
   private readonly herald: Herald;
   private readonly byEpoch = new Map<number, TrustedRoot>();
   private readonly checks = new Set<{ verifier: Verifier; signedRoot: Uint8Array; result: Promise<ProvenRoot> }>();
@@ -97,7 +97,7 @@ export class Follower {
     this.verifier = verifier;
     if (!this.hasEnded(before.lastSuccession)) return;
     this.forgetLost();
-    if (this.source !== undefined) this.tellOfHandover(this.source);
+    if (this.source) this.tellOfHandover(this.source.url);
     if (!before.isLost(this.given)) this.report(this.given);
   }
 
@@ -248,7 +248,7 @@ export class Follower {
       }
       if (this.verifier !== before || (grows && this.head !== head)) continue;
 
-      if (grows) [this.head, this.grewAt, this.source] = [root, performance.now(), offer.saved ? undefined : node.url];
+      if (grows) [this.head, this.grewAt, this.source] = [root, performance.now(), offer.saved ? undefined : node];
       this.verifier = verifier;
       if (!offer.saved) this.byEpoch.set(root.header.epoch, root);
       for (const oldest of this.byEpoch.keys()) {

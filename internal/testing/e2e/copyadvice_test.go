@@ -39,7 +39,7 @@ func (c copier) command(ctx context.Context, flags, way string) *exec.Cmd {
 // want runs a watch up to the source's latest epoch. It must fail with some text in its output, or without one succeed.
 func (c copier) want(text, flags, way string) string {
 	c.Helper()
-	out, err := c.command(c.Context(), fmt.Sprint(flags, " --until ", pinnedWrite(c.T, c.from, "other", "")), way).CombinedOutput()
+	out, err := c.command(c.Context(), fmt.Sprint(flags, " --until ", putText(c.T, c.from, "other", "")), way).CombinedOutput()
 	if (err == nil) != (text == "") || !strings.Contains(string(out), text) {
 		c.Fatalf("watch %s %s: got %v and %s, want %q", flags, way, err, out, text)
 	}
@@ -48,7 +48,7 @@ func (c copier) want(text, flags, way string) string {
 
 func (c copier) differs() error {
 	to := &Cluster{Client: Open(c, c.to)}
-	got, want := watchedAt(c.T, to.Client, pinnedWrite(c.T, to, "other", "")), watchedAt(c.T, c.from.Client, pinnedWrite(c.T, c.from, "other", ""))
+	got, want := watchedAt(c.T, to.Client, putText(c.T, to, "other", "")), watchedAt(c.T, c.from.Client, putText(c.T, c.from, "other", ""))
 	if !maps.Equal(got, want) {
 		return fmt.Errorf("the copy has %v, want %v", got, want)
 	}
@@ -180,7 +180,7 @@ func TestTheRunThatFillsAGapMayNotPassOverEpochs(t *testing.T) {
 	c.want("", "--initial --state first", remote)
 	c.put("draft", "1")
 	c.want("", "--state first", hidden+"cat")
-	pinnedWrite(t, &Cluster{Client: Open(t, c.to)}, watched+"draft", "1") // As if an import had been killed with that under way.
+	putText(t, &Cluster{Client: Open(t, c.to)}, watched+"draft", "1") // As if an import had been killed with that under way.
 	c.put("draft", "")
 	since := advisedSince.FindString(c.want("without --catch-up", "--state first", remote))
 	c.want("without --catch-up until", since+" --state second --catch-up", remote)

@@ -254,7 +254,7 @@ func testListingsHideVersions(t *testing.T, c *Cluster, sh, unaware shell) {
 	wantRecordsWithVersions := func(want int) {
 		t.Helper()
 		got := 0
-		for segment, err := range c.Client.Range(t.Context(), verify.Prefix([]byte("keys/many/")), client.WithVersions(), client.MinEpoch(pinnedWrite(t, c, "other", "1"))) {
+		for segment, err := range c.Client.Range(t.Context(), verify.Prefix([]byte("keys/many/")), client.WithVersions(), client.MinEpoch(putText(t, c, "other", "1"))) {
 			Check(t, err)
 			got += len(segment.Records)
 		}
