@@ -96,6 +96,7 @@ type Client struct {
 	second     secondOpinion
 	calledKept atomic.Pointer[keptList]
 	herald     herald
+	lookout    lookout
 }
 
 // Open returns a client with default options for the config file at path.

@@ -1,11 +1,16 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -120,6 +125,39 @@ func (l *rootLog) give(epoch uint64) {
 func (l *rootLog) show(epoch uint64) {
 	routing.Raise(&l.shown, epoch)
 	l.give(epoch)
+}
+
+// lookGap is far less than a recovery takes.
+const lookGap = 30 * time.Second
+
+// A lookout knows when a client last learned which root log is the present one.
+type lookout struct {
+	mu    sync.Mutex   // held to look
+	until atomic.Int64 // it need not before then
+}
+
+func (l *lookout) note()       { l.until.Store(int64(remote.Now() + lookGap)) }
+func (l *lookout) isDue() bool { return remote.Now() >= time.Duration(l.until.Load()) }
+
+// lookForHandover asks a front for the latest root, unless the client has lately had one. A front keeps the replies for a
+// named epoch for minutes, and those do not show that it has been lost since. They are true without that, so a failure is no error.
+func (c *Client) lookForHandover(ctx context.Context, n *remote.Node) {
+	if !n.IsFront() || !c.lookout.isDue() {
+		return
+	}
+	c.lookout.mu.Lock()
+	defer c.lookout.mu.Unlock()
+	if !c.lookout.isDue() {
+		return
+	}
+	if answer, err := followUp[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{Signed: true}); err == nil {
+		if s, _, err := c.log.checkSigned(answer.SignedRoot); err == nil && verify.LogOf(s.Epoch) > c.log.number.Load() {
+			c.log.follow(s.Successions)
+		}
+	}
+	if ctx.Err() == nil {
+		c.lookout.note()
+	}
 }
 
 // leaveOldCluster follows a hand-over. The nodes that gave the client its map and its last root may still be running.

@@ -28,11 +28,11 @@ import (
 
 // A lossCase is one that the TypeScript client also runs. testdata/faults/README.md explains it.
 type lossCase struct {
-	Name            string
-	KnownRoot       uint64
-	NewKey, OldSeed bool
-	Steps           []string
-	Losses          int64
+	Name                   string
+	KnownRoot              uint64
+	NewKey, OldSeed, Front bool
+	Steps                  []string
+	Losses                 int64
 }
 
 const lossBase, lastLost = 4, 6
@@ -105,7 +105,8 @@ func TestTheLossCasesOfBothClients(t *testing.T) {
 
 func (c lossCase) run(t *testing.T) {
 	f := newFake(t, nil)
-	for f.put(nil) < lastLost {
+	for len(f.states) <= lastLost {
+		f.put(nil)
 	}
 	next, lost, old := restore(f), f.states[lastLost].signed, f.nodes[0]
 	var losses atomic.Int64
@@ -119,10 +120,13 @@ func (c lossCase) run(t *testing.T) {
 	if f.config.Seeds = f.config.Seeds[:2]; c.NewKey {
 		f.config.RegistryKey = next.key.Bytes()
 	}
+	if c.Front {
+		f.config.Front = f.config.Seeds[0]
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	var told atomic.Bool
-	oldNode := faults{instead: func(w http.ResponseWriter, r *http.Request) bool {
+	oldNode := faults{instead: func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == httpwire.PathHandover {
 			told.Store(bytes.Equal(must(io.ReadAll(r.Body)), next.key.Bytes()))
 		}
@@ -141,7 +145,13 @@ func (c lossCase) run(t *testing.T) {
 		case step == "recover":
 			for _, n := range f.nodes {
 				if n != old || !c.OldSeed {
-					n.set(faults{refuseStream: httpwire.Recovering, instead: func(w http.ResponseWriter, r *http.Request) bool { next.ServeHTTP(w, r); return true }})
+					n.set(faults{refuseStream: httpwire.Recovering, instead: func(w http.ResponseWriter, r *http.Request) bool {
+						cached := c.Front && r.URL.Query().Has("epoch")
+						if !cached {
+							next.ServeHTTP(w, r)
+						}
+						return !cached
+					}})
 				}
 			}
 		case step == "root":
@@ -150,6 +160,10 @@ func (c lossCase) run(t *testing.T) {
 			_, err = publisher.Root(ctx, client.AtEpoch(lossBase))
 		case step == "root of the new log":
 			_, err = publisher.Root(ctx, client.MinEpoch(verify.LogEpochs))
+		case step == "lost root":
+			if got, err := publisher.Root(ctx, client.AtEpoch(lastLost)); !errors.Is(err, client.ErrLost) {
+				t.Errorf("got %+v (%v), want the epoch lost", got, err)
+			}
 		case step == "failed read":
 			f.mu.Lock()
 			for _, n := range f.nodes {
@@ -202,5 +216,30 @@ func (c lossCase) run(t *testing.T) {
 	}
 	if got := losses.Load(); got != c.Losses {
 		t.Errorf("it was told of %d losses, want %d", got, c.Losses)
+	}
+}
+
+func TestARelayThatHasStayedInTheOldLogHoldsUpNobody(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	for len(f.states) <= lastLost {
+		f.put(nil)
+	}
+	next, cosign := restore(f), f.addWitness("x.example")
+	f.states = append(f.states, &state{signed: next.root}) // The witness cosigns it as it would the next epoch.
+	current := *next.root
+	current.Cosignatures = []verify.Cosignature{cosign(lastLost + 1)}
+	f.serveRelay(cosign, func(asked httpwire.CosignedRequest) (uint64, httpwire.Code) {
+		if asked.MinSize > lastLost+1 {
+			return 0, httpwire.FutureEpoch
+		}
+		return lastLost, ""
+	})
+	f.listRelay(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(current.Bytes()) })
+	f.setAll(faults{instead: func(w http.ResponseWriter, r *http.Request) bool { next.ServeHTTP(w, r); return true }})
+	c := f.client(client.Options{ReadTimeout: time.Hour})
+	_, _ = c.Get(t.Context(), []byte("a")) // It gets the first root, and no proof.
+	if got := c.Key().Log(); got != 1 {
+		t.Errorf("the client has begun in root log %d", got)
 	}
 }

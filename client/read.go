@@ -171,10 +171,14 @@ func (r *read) basis(ctx context.Context, n *remote.Node, head *httpwire.Head) (
 	case r.root != nil:
 		at.Root = *r.root
 		return at, nil
+	case r.epoch.Set && !r.ofWatch:
+		r.client.lookForHandover(ctx, n)
 	}
 	s, err := r.client.rootOf(ctx, n, head)
 	if err != nil {
 		return at, err
+	} else if !r.epoch.Set && n.IsFront() {
+		r.client.lookout.note()
 	}
 	if verify.LogOf(r.builtOn) < verify.LogOf(s.Epoch) && r.client.Key().IsLost(r.builtOn) {
 		return at, fmt.Errorf("%w: %w", ErrStale, errLost(r.builtOn))

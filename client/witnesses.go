@@ -138,7 +138,7 @@ func (r *read) rootAheadOfWitnesses(ctx context.Context) (latest *verify.SignedR
 			}
 			latest = s
 			if c.log.await(s.Epoch, DefaultReadTimeout+witnessPatience); c.witnessing.check(key, s) != nil {
-				if s, err = c.cosigned(ctx, key, 1); err != nil {
+				if s, err = c.cosigned(ctx, key, verify.LogStart(s.Epoch)+1); err != nil { // A relay may have stayed in an earlier log.
 					return err
 				}
 			}

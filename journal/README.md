@@ -28,7 +28,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A keeper that has never had a mark can make the sealers wait for the operator](bugs/unmarked-keeper-needs-the-operator.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: limit (11)
+## Bugs: limit (12)
 
 ### Lost data
 
@@ -39,6 +39,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [`--at` gives a misdated root if the log in reach shows no step that set the clocks right](bugs/cut-off-node-hides-a-step-back.md)
 - [A table file that is cut within its last value seals the fragment](bugs/cut-value-replaces-the-whole.md)
+- [Offline, an old config passes the receipt of a lost epoch unmarked](bugs/lost-receipt-passes-offline.md)
 - [Two recoveries or first starts that share no backup can give an epoch two roots](bugs/recoveries-that-share-nothing.md)
 - [Restored copies of all the disks that had the last epochs, or a false `--lost`, can give an epoch two roots](bugs/restored-copies-sign-again.md)
 - [A sealer that was put back with its memory can give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
@@ -70,7 +71,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (763)
+## Bugs: fixed (781)
 
 ### Lost data
 
@@ -89,6 +90,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
 - [A copy could go on past changes that a remote import had lost](bugs/copy-goes-on-past-a-gap.md)
 - [`watch --into` the watched registry wrote old values over new ones](bugs/copy-into-itself-undoes-writes.md)
+- [A copy went on past changes that its own registry had lost](bugs/copy-into-recovered-registry-lacks-changes.md)
 - [A node that was short of disk deleted the folder with the last copy of some epochs of the window](bugs/cramped-node-deletes-the-last-window.md)
 - [One broken reply lets a recovery declare a live registry lost](bugs/cut-charter-hides-a-live-cluster.md)
 - [A table whose index was damaged was deleted, even if it had the last copies](bugs/damaged-index-deletes-a-table.md)
@@ -139,6 +141,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sound table is deleted in place of a damaged one](bugs/new-table-is-deleted-with-a-wreck.md)
 - [With offbeats, a small hold could end though another file was what filled the disk](bugs/offbeats-end-a-hold-for-another-file.md)
 - [The old sealers never stop if the bucket missed their last succession](bugs/old-cluster-outlives-a-missed-succession.md)
+- [A pipe from an old state, or files with one missing, left a copy short](bugs/old-state-feeds-a-new-registry.md)
 - [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
 - [`ready` let an archive go while another was still copying from it](bugs/one-budget-hides-anothers-copy.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
@@ -156,6 +159,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A replica that had missed some notices pruned pinned epochs when they left the window](bugs/pin-pruned-after-missed-notices.md)
 - [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)
 - [A short disk ended the hold for room that a pin keeps](bugs/pinned-values-end-the-hold.md)
+- [The import of a watch's pipe learned of lost changes, and ran on without a word](bugs/piped-import-swallows-a-loss.md)
+- [One run without --into left a copy short for good](bugs/plain-run-spoils-a-copys-state.md)
 - [A pin that is copied over a pruned step counts while unread rows could spoil it](bugs/pruned-pin-counts-beside-unread-rows.md)
 - [A purge while one range's archive was down deleted the last whole backup](bugs/purge-deletes-the-last-whole-backup.md)
 - [A purge could delete a provable epoch because the sealers were away](bugs/purge-takes-silent-sealers-for-damage.md)
@@ -217,6 +222,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A member that reached the sealers but no peer was never replaced](bugs/stranded-member-counts-as-a-copy.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [TypeScript's `deleteRange` deleted another range if its caller reused a bound's buffer](bugs/ts-delete-range-keeps-callers-buffer.md)
+- [The Node.js publisher could not be told that its sealed writes were lost](bugs/ts-publisher-never-hears-of-a-loss.md)
 - [An epoch that is damaged in an archive's index and in its object costs records that are sound](bugs/twice-damaged-epoch-costs-sound-records.md)
 - [Two archives on one machine counted as two copies](bugs/two-archives-on-one-machine.md)
 - [Two exports to one prefix both say ok, and leave a mix of two epochs](bugs/two-exports-mix-in-a-bucket.md)
@@ -247,6 +253,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
 - [A cached page could be used for a key outside it, which gave a proof that does not verify](bugs/cached-page-proves-a-key-outside-it.md)
+- [A step in parts left versions out, and said that nothing was hidden](bugs/catch-up-in-parts-hides-versions.md)
 - [`shardroot_check` succeeded beside a wrong root or key](bugs/check-ignores-a-given-field.md)
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
 - [A transaction failed its condition on a value that no root ever had](bugs/condition-fails-between-plain-writes.md)
@@ -265,8 +272,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`--epoch 0_10` was read as 8, and some flags took the last of two values](bugs/flags-misread-padding-and-repeats.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
+- [After a recovery, a front went on proving a lost epoch, unmarked](bugs/front-serves-a-lost-epoch.md)
 - [A frozen sealer that woke after most disks were lost signed epochs again](bugs/frozen-sealer-signs-again.md)
+- [A pipe that was restarted as the import advised kept a deleted record](bugs/gap-advice-leaves-a-wrong-copy.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
+- [A Go client that had seen a hand-over passed a lost receipt unmarked](bugs/go-verifier-passes-a-lost-receipt.md)
 - [A node with an older copy of a lost shard refused the right part, and logged that it was not the sealed shard](bugs/good-part-called-stale.md)
 - [The guide's registry left `latest` at an old version](bugs/guide-yank-misses-a-publish.md)
 - [Under a given root, a receipt could leave out records](bugs/held-root-accepts-hidden-records.md)
@@ -286,7 +296,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A restarted node reported a root age of -9.2e9 s, which silenced the alert](bugs/negative-root-age-silences-the-alert.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
+- [A reader with a config from before keep-history listed versions as records](bugs/old-config-lists-versions.md)
 - [In a small registry, old disks on all sealers and one emptied node could give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
+- [A watch whose state was put back from a backup left a wrong copy](bugs/older-state-spoils-a-copy.md)
 - [A maintenance page counted as a forged proof, and ended a watch](bugs/proxy-replies-pass-for-a-nodes.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
 - [Behind a front, a range's delete left records that were acknowledged before it began](bugs/range-delete-misses-an-acknowledged-record.md)
@@ -298,6 +310,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A restarted `watch --into` did not outwait the killed run's writes](bugs/restarted-copy-waits-too-little.md)
 - [After a restore, clients reported bad signatures](bugs/restore-looks-like-a-forgery.md)
 - [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
+- [A resumed watch of a key hid its versions, and said that nothing was hidden](bugs/resumed-watch-hides-versions.md)
 - [A retry calls an applied transaction refused](bugs/retry-calls-applied-txn-refused.md)
 - [A retry calls an applied write withdrawn](bugs/retry-calls-applied-write-withdrawn.md)
 - [A retried transaction named another epoch for its failed condition](bugs/retry-names-another-epoch.md)
@@ -471,6 +484,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The Node.js publisher kept sending to a primary that was cut off](bugs/ts-publisher-stuck-on-cut-off-node.md)
 - [The Node.js publisher kept sending to a paused primary, call after call](bugs/ts-publisher-stuck-on-silent-primary.md)
 - [A TypeScript watcher's reread forgot at each step that the link was slow, and never caught up](bugs/ts-reread-forgets-a-slow-link.md)
+- [After a recovery, a TypeScript application could not resume its watch](bugs/ts-resume-fails-after-recovery.md)
 - [A TypeScript watcher that was away past the window during a bulk load of small records never caught up](bugs/ts-watch-proves-changes-key-by-key.md)
 - [A TypeScript watcher that was away past the window fetched every value again, and on a slow link never caught up](bugs/ts-watch-rereads-every-value.md)
 - [A second relay could stop all witnessed reads that one relay served](bugs/two-relays-starve-each-other.md)
@@ -586,6 +600,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
 - [An unread file of steps stays after the node says that it goes](bugs/given-up-steps-stay.md)
 - [On a slow uplink, the Go client refuses the writes that wait behind its first message](bugs/go-backlog-expires-behind-a-slow-message.md)
+- [The Go client dropped the evidence of a fork](bugs/go-client-drops-the-evidence-of-a-fork.md)
 - [In a network split, a Go client went back to a cut-off node's map, and failed writes to healthy shards](bugs/go-client-keeps-a-cut-off-nodes-map.md)
 - [After one lookup of 150 ms, the Go client stays with whoever has a name's old address](bugs/go-client-stays-at-a-names-old-address.md)
 - [The Go client never reaches a name's second address while the first is silent](bugs/go-client-stays-with-a-silent-address.md)
@@ -661,9 +676,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a running sealer was replaced, a node went on reporting to it, and writes took up to 9 s](bugs/node-reports-to-retired-sealer.md)
 - [With four of five sealers paused, nodes refused half of the requests that one sealer can answer](bugs/nodes-keep-asking-silent-sealers.md)
 - [`invite` takes `127.4` or `127.0.0.04` for a new host](bugs/odd-address-counts-as-a-new-host.md)
+- [A client that knew the hand-over still wrote to the old cluster](bugs/old-cluster-refuses-new-writes.md)
 - [With a config from before `keep-history`, a range's delete stopped part of the way](bugs/old-config-stops-a-range-delete.md)
 - [An archive that started from an old copy of its disk kept purged values](bugs/old-disk-misses-a-purge.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
+- [After a recovery, one surviving node made a quarter of all commands fail](bugs/old-node-fails-commands-after-recovery.md)
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
@@ -698,6 +715,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The manual's purge did nothing if the roots had paused in that minute](bugs/purge-after-a-pause-keeps-the-value.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
+- [After a recovery, no Python answer equalled the check of its own receipt](bugs/python-receipt-differs-after-recovery.md)
 - [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
 - [An archive that was down when the disk budget was raised stayed over budget](bugs/raised-budget-is-missed-while-down.md)
 - [Without sealers, an archive refused epochs that it kept](bugs/raised-retention-hides-kept-epochs.md)
@@ -784,6 +802,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A first block that 4e21f80 wrote for another registry is replayed as a node's own steps](bugs/stale-block-of-a-release-outranks-the-seal.md)
 - [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
 - [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
+- [After a recovery, one stale relay failed every command of a witnessed client](bugs/stale-relay-fails-every-command.md)
 - [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)
 - [`status` through another registry's front blames the sealers, and exits with 1](bugs/status-blames-sealers-for-a-wrong-front.md)
 - [While the sealers wait for a node after a full stop, `status` exits with 4 and names nobody](bugs/status-is-refused-after-full-stop.md)
@@ -904,6 +923,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Dividing the sealer into parts](dividing-the-sealer.md)
 - [Dividing the store, and using the field's words](dividing-the-store.md)
 - [Leaving one cluster after a recovery](ending-the-old-cluster.md)
+- [A copy is exact, or it says how to mend it](exact-copies.md)
 - [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
 - [Failed requests to a bucket](failed-requests.md)

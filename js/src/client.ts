@@ -227,6 +227,7 @@ export class Client {
   /** Fetches and checks a signed root. */
   async root(options: ReadOptions = {}): Promise<Header> {
     options = parseOptions(options, READ_OPTIONS);
+    if (this.namesAtFront(options)) await this.log.lookForHandover();
     const root = await this.fetchRoot(this.when(options), options.signal);
     this.log.give(root.header.epoch);
     return headerOf(root);
@@ -235,6 +236,7 @@ export class Client {
   /** Proves a key's record, or its absence. Calls that are made together share requests and checks. */
   async get(key: BytesOrText, options: ReadOptions = {}): Promise<KeyAnswer & Proven> {
     options = parseOptions(options, READ_OPTIONS);
+    if (this.namesAtFront(options)) await this.log.lookForHandover();
     const bytes = keyOf(key);
     const when = this.when(options);
     const single = await this.singles.read(nameOf(when), bytes, options.signal, (signal) => this.fetchRoot(when, signal));
@@ -248,6 +250,7 @@ export class Client {
   /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */
   async getMany(keys: readonly BytesOrText[], options: ReadOptions = {}): Promise<{ answers: KeyAnswer[] } & Proven> {
     options = parseOptions(options, READ_OPTIONS);
+    if (this.namesAtFront(options)) await this.log.lookForHandover();
     if (!Array.isArray(keys) || keys.length === 0) throw new RangeError("give an array of at least one key");
     const bytes = Array.from(keys, keyOf);
     const root = await this.trustedRoot(options);
@@ -258,6 +261,7 @@ export class Client {
   /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next`, or `end: next` if descending, at `header.epoch`. */
   async range(options: RangeOptions = {}, /** @internal */ manner?: "with unlisted versions"): Promise<RangeAnswer & Proven> {
     options = parseOptions(options, RANGE_OPTIONS);
+    if (this.namesAtFront(options)) await this.log.lookForHandover();
     const question = questionOf(options);
     const hidden = hiddenBy(this.verifier.kept, question, options.epoch);
     if (hidden.length > 0) question.hideVersions = hidden.map(({ prefix }) => prefix.slice());
@@ -271,6 +275,7 @@ export class Client {
     const { since = 0, limit, ...when } = parseOptions(options, { ...READ_OPTIONS, since: "number", limit: "number" });
     const bytes = keyOf(key);
     const kept = this.keptPrefixOf(bytes);
+    if (this.namesAtFront(when)) await this.log.lookForHandover();
     const question = questionOf(versionsSince(kept, bytes, checkEpoch(since), limit ?? DEFAULT_RANGE_RECORDS));
     const { records, complete, header, proofBytes, ...answer } = await this.prove(question, notBefore(Math.max(kept.from, since), when));
     this.checkStayed(header, kept.from, since, when.minEpoch ?? 0);
@@ -403,6 +408,10 @@ export class Client {
       this.checkEpoch(root.header, when);
       return root;
     });
+  }
+
+  private namesAtFront({ epoch }: ReadOptions): boolean {
+    return epoch !== undefined && this.nodes.behindFront;
   }
 
   private when({ epoch, minEpoch }: ReadOptions): When {

@@ -14,6 +14,8 @@ import { inSlices } from "./steps.js";
 import type { ProvenRoot, Verifier } from "./verifier.js";
 
 const MAX_CACHED_ROOTS = 256;
+/** The first is far less than a recovery takes. */
+const [LOOK_GAP_MS, LOOK_TIMEOUT_MS] = [30_000, 2000];
 
 /** A root that is signed, and in the history that the client follows. */
 export interface TrustedRoot {
@@ -39,6 +41,9 @@ export class Follower {
   /** The node that sent the head. */
   private source: Connection | undefined;
   private readonly herald: Herald;
+  /** When the client last learned which root log is the present one, and the request for that if it is under way. */
+  private lookedAt = -Infinity;
+  private looking: Promise<void> | undefined;
   private readonly byEpoch = new Map<number, TrustedRoot>();
   private readonly checks = new Set<{ verifier: Verifier; signedRoot: Uint8Array; result: Promise<ProvenRoot> }>();
 
@@ -86,6 +91,21 @@ export class Follower {
     if (this.hasEnded(number)) throw new EndedLogError(`its ${what} is of the cluster that was lost when the registry was restored`);
   }
 
+  /**
+   * Asks a front for the latest root, unless the client has lately had one. A front keeps the replies for a named epoch
+   * for minutes, and those do not show that it has been lost since. They are true without that, so a failure is no error.
+   */
+  lookForHandover(): Promise<void> | undefined {
+    if (!this.nodes.behindFront || performance.now() - this.lookedAt < LOOK_GAP_MS) return undefined;
+    const look = async (node: Connection) => {
+      const { verifier } = await this.verifier.sealedRootAsync((await node.get("root", {})).base64("signed_root"));
+      if (logOf(verifier.lastSuccession) > logOf(this.verifier.lastSuccession)) this.follow(verifier);
+    };
+    return (this.looking ??= this.nodes.race(AbortSignal.timeout(LOOK_TIMEOUT_MS), look).catch(() => undefined).finally(() => {
+      [this.lookedAt, this.looking] = [performance.now(), undefined];
+    }));
+  }
+
   /** Has the node at a URL stop, if it is of the old cluster. */
   tellOfHandover(url: string): void {
     this.herald.tell(url, this.verifier.registryKey);
@@ -125,6 +145,7 @@ export class Follower {
     const [aheadMs, ageMs] = [timeMs - Date.now(), Math.max(Date.now() - timeMs, performance.now() - this.grewAt)];
     if (aheadMs > maxAgeMs) throw new StaleRootError(`the root of epoch ${epoch} is dated ${seconds(aheadMs)} s ahead of this device's clock, so its age is unknown`);
     if (ageMs > maxAgeMs) throw new StaleRootError(`the root of epoch ${epoch} is ${seconds(ageMs)} s old by this device's clock`);
+    this.lookedAt = performance.now();
   }
 
   /**

@@ -37,7 +37,7 @@ async function run(t, c) {
   const newPrimary = await servePrimary(t, () => (sent.next++, { outcome: "refused", reason: "recovering" }));
   const serveSeed = async (place) => {
     const seed = await serve(async (url, request) => {
-      const own = c.oldSeed && place === 0 ? log : served;
+      const own = (c.oldSeed && place === 0) || (c.front && url.searchParams.has("epoch")) ? log : served;
       if (c.oldSeed && place === 1) await sleep(own === log ? 0 : 200);
       if (c.oldSeed && place === 1 && own === log) return { status: 502 };
       if (url.pathname === "/v1/handover") told ||= own === log && next.registryKey.equals(await buffer(request));
@@ -50,6 +50,7 @@ async function run(t, c) {
     return seed.url;
   };
   const config = configOf(c.newKey ? next : log, [await serveSeed(0), await serveSeed(1)]);
+  if (c.front) config.front = config.seeds[0];
   const lies = [];
   const listeners = { onLoss: () => losses++, onBadAnswer: ({ error }) => error.name === "StaleRootError" || lies.push(error) };
   const publisher = await publisherOf(t, config, listeners);
@@ -59,6 +60,7 @@ async function run(t, c) {
     root: () => client.root(),
     "root of the base": () => client.root({ epoch: BASE }),
     "root of the new log": () => client.root({ minEpoch: NEW_LOG }),
+    "lost root": () => assert.rejects(client.root({ epoch: LAST_LOST }), { name: "LostEpochError" }),
     "failed read": async () => {
       await assert.rejects(client.getMany(["a"]));
       assert.ok(client.state.signedRoot);

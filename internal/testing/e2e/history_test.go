@@ -174,8 +174,15 @@ func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 }
 
 func testVersionsAreOutOfReach(t *testing.T, sh, unaware shell) {
-	before := unaware.lines(t, 0, "range", "--prefix", "keys/")
-	genuine, invented := before[1].text("key_hex"), fmt.Sprintf("%x", kept.Stamp{Epoch: 2}.Of([]byte("keys/alice")))
+	list := func() (records []verify.Record) {
+		for segment, err := range Open(t, sh.config).Range(t.Context(), verify.Prefix([]byte("keys/")), client.WithVersions()) {
+			Check(t, err)
+			records = append(records, segment.Records...)
+		}
+		return records
+	}
+	before := list()
+	genuine, invented := fmt.Sprintf("%x", before[1].Key), fmt.Sprintf("%x", kept.Stamp{Epoch: 2}.Of([]byte("keys/alice")))
 	// What the config does not know to be wrong is refused only once that is proven, so all are tried at once.
 	var tries sync.WaitGroup
 	try := func(name string, command func(*testing.T)) { tries.Go(func() { t.Run(name, command) }) }
@@ -199,7 +206,7 @@ func testVersionsAreOutOfReach(t *testing.T, sh, unaware shell) {
 	}
 	tries.Wait()
 	sh.last(t, 3, "get", "Half")
-	if after := unaware.lines(t, 0, "range", "--prefix", "keys/"); fmt.Sprint(after[:len(after)-1]) != fmt.Sprint(before[:len(before)-1]) {
+	if after := list(); fmt.Sprint(after) != fmt.Sprint(before) {
 		t.Errorf("the records were %v, and are %v", before, after)
 	}
 }

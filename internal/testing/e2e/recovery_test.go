@@ -578,6 +578,7 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 	d.kill()
 	restored := filepath.Join(d.current, registry.ClientFile)
 	d.current = old
+	runTool(t, exec.CommandContext(t.Context(), "cp", "-a", old, old+" as it was"))
 	for _, folder := range d.machines() {
 		if filepath.Base(folder) != "archive" {
 			d.serve(folder)
@@ -588,20 +589,29 @@ func TestALossIsDeclaredAndTheOldClusterCannotComeBack(t *testing.T) {
 	if !c.Key().IsLost(epoch) {
 		t.Errorf("the old cluster has sealed epoch %d, which is not declared lost", epoch)
 	}
+	// Each client that knows the hand-over refuses it, and stops it.
+	d.run("--config", restored, "revoke", "publisher", "founder", "--unlisted").want(t, 1, "not in root log 1")
 	if got, err := c.Get(t.Context(), []byte("kept/a")); err == nil {
 		t.Errorf("a client that has seen the hand-over read %q from the old cluster", got.Value)
 	} else if got, err := c.Statement(t.Context(), 0); err == nil {
 		t.Errorf("it took the old cluster's statement of epoch %d", got.Epoch)
 	}
-	d.run("--config", restored, "revoke", "publisher", "founder", "--unlisted").want(t, 1, "not in root log 1")
-	d.serve(filepath.Join(old, "machines", "archive"))
-	Eventually(t, func() error {
-		if stopped, err := filepath.Glob(filepath.Join(old, "machines", "*", "sealer-*", "handed-over")); err != nil || len(stopped) < 3 {
-			return fmt.Errorf("only %q have stopped: %w", stopped, err)
-		}
-		return nil
-	})
-	d.kill()
+	awaitStopped := func() {
+		Eventually(t, func() error {
+			if stopped, err := filepath.Glob(filepath.Join(old, "machines", "*", "sealer-*", "handed-over")); err != nil || len(stopped) < 3 {
+				return fmt.Errorf("only %q have stopped: %w", stopped, err)
+			}
+			return nil
+		})
+		d.kill()
+	}
+	awaitStopped()
+	// So does its own archive, if no such client meets it.
+	Check(t, errors.Join(os.RemoveAll(old), os.Rename(old+" as it was", old)))
+	for _, folder := range d.machines() {
+		d.serve(folder)
+	}
+	awaitStopped()
 	sealer := must(filepath.Glob(filepath.Join(old, "machines", "*", "sealer-1")))[0]
 	if out := d.run("sealer", "--dir", sealer); out.Code == 0 || !strings.Contains(out.Stderr, "restored on another cluster") {
 		t.Errorf("an old sealer's next start gave %+v", out)
