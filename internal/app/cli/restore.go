@@ -68,7 +68,7 @@ func (a *app) planRestore(ctx context.Context, dir string, config client.Config,
 	if spans, err = backup.Plan(e, older); err != nil {
 		return e, older, nil, err
 	}
-	return e, older, spans, backup.MendSeams(e, spans, config.History)
+	return e, older, spans, backup.MendSeams(e, spans, e.KeptPrefixes(config.History))
 }
 
 // planHistory returns what keeps the history of the exported registry's prefixes, or nil if it had none.
@@ -111,6 +111,7 @@ func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string, how ba
 	if err != nil {
 		return err
 	}
+	old.History = e.KeptPrefixes(old.History)
 	filled := len(e.Shards)
 	for _, s := range spans {
 		if s.From == e {

@@ -309,3 +309,21 @@ func TestTwoExportsToOnePrefixShareOneEpoch(t *testing.T) {
 		t.Errorf("the export is %+v, and the jobs that succeeded said %+v", whole, outs)
 	}
 }
+
+func TestAConfigFromBeforeAHistoryRestoresItFromTheBucket(t *testing.T) {
+	t.Parallel()
+	d := startDrill(t, quickBeats)
+	d.keepOffline()
+	d.awaitBackedUp(1)
+	d.operate("keep-history", "kept/").want(t, 0, "")
+	for _, value := range []string{"first", "second"} {
+		d.operate("put", "kept/a", value).want(t, 0, "")
+	}
+	d.awaitCharter()
+	d.awaitBackedUp(d.open(nil).put(t, "last", ""))
+	d.kill()
+	restored := Start(t)
+	d.run("restore", d.url, "--from", d.kept(registry.ReaderFile), "--config", restored.ConfigPath()).want(t, 0, "")
+	restored.Run(t, "", "put", "kept/a", "third").want(t, 0, "")
+	restored.Run(t, "", "history", "kept/a").want(t, 0, "first").want(t, 0, "third")
+}

@@ -57,11 +57,7 @@ func OpenAny(ctx context.Context, v *verify.Verifier, dir string, how Archived) 
 			how.Warn(fault)
 		}
 	}
-	if e.Charter = found.charter; e.Charter != nil {
-		for _, h := range e.Charter.Histories {
-			e.ownHistory = append(e.ownHistory, h.Prefix)
-		}
-	}
+	e.Charter = found.charter
 	return e, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/kept"
@@ -36,11 +37,31 @@ func (h History) vet(record []byte) error {
 	return nil
 }
 
+// KeptPrefixes brings those of a trusted config up to date from the charter, if there is one. The sealers have signed that, and the config may be older.
+func (e *Export) KeptPrefixes(listed kept.Prefixes) (all kept.Prefixes) {
+	if e.Charter == nil {
+		return listed
+	}
+	for _, h := range e.Charter.Histories {
+		if h.IsKept() {
+			all = append(all, h.Prefix)
+		}
+	}
+	for _, p := range listed {
+		// One that began in a lost epoch is not kept, unless the base is lost too.
+		if i := e.Charter.Histories.Index(p.Prefix); (i < 0 || !e.Charter.Histories[i].IsKept()) && e.verifier.Key().Precedes(p.From, e.Signed.Epoch) {
+			all = append(all, p)
+		}
+	}
+	slices.SortFunc(all, func(a, b kept.Prefix) int { return strings.Compare(a.Prefix, b.Prefix) })
+	return all
+}
+
 // NextEra returns the prefixes whose history a restore of the spans must go on keeping, given
 // those in the trusted config of the exported registry. The new one counts epochs from 0, in a new era.
 func NextEra(e *Export, spans []Source, trusted kept.Prefixes) (next kept.Prefixes, _ error) {
 	// The export's own list is not trusted, but without a prefix its versions would become anybody's records.
-	own := client.Config{History: e.ownHistory}
+	var own client.Config
 	if data, err := readFile(e.files(), ReaderFile); err == nil {
 		own, _ = client.ParseConfig(data)
 	}

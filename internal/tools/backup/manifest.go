@@ -14,7 +14,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
 	"github.com/shardroot/shardroot/internal/tools/audit"
@@ -73,10 +72,9 @@ type Export struct {
 	verifier *verify.Verifier
 	place    place // nil stands for the folder Dir
 	// These are nil unless it was replayed from archives' objects.
-	replayed   *replayed
-	stock      *stock
-	findings   *objects.Findings // that have given its epoch
-	ownHistory kept.Prefixes
+	replayed *replayed
+	stock    *stock
+	findings *objects.Findings // that have given its epoch
 }
 
 func (e *Export) files() place {
