@@ -37,3 +37,9 @@ The same function chooses an export's manifest and the holder of [a seat's first
 
 A recovery that was killed after it had proposed may win during the next run. That run knows the proposal for its own folder's, and follows it with a second hand-over.
 An export that was killed in that instant leaves its manifest to the next job in the same place, which then reports the earlier epoch.
+
+## Doubts
+
+- We guessed that seeds which hang could use up the 5 s in which a live cluster must show itself. With fifteen such seeds before a live one, three runs of three were refused rightly, so nothing was changed.
+- A second recovery goes on in a script though the first one's cluster runs, if that has other seeds and no archive yet. The plan says so, but it is no warning, since a cluster that died before it had an archive looks the same.
+- A base from the middle of a `restore`, before its prefixes were kept, would close them in an era that `keep-history` does not know. That was read, and not run.

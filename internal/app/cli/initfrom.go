@@ -92,7 +92,7 @@ func (a *app) initFrom(cmd *cobra.Command, f *initFlags) (err error) {
 	} else if err != nil {
 		return clientError(err)
 	}
-	showHandover(cmd.Context(), from.Config.Seeds, done.Key)
+	showHandover(cmd.Context(), append(slices.Clip(from.Config.Seeds), from.Config.Front), done.Key)
 	if from.Config.Front == "" && !slices.ContainsFunc(from.Config.Seeds, func(seed string) bool { return slices.Contains(done.Seeds, seed) }) {
 		a.warn("the config's seeds are none of the new one's, so clients find the registry only if those names lead to its nodes")
 	}
@@ -127,6 +127,9 @@ func (a *app) acceptPlan(ctx context.Context, plan *backup.RecoveryPlan, shown u
 	}
 	if plan.Unsigned > 0 {
 		lines = append(lines, fmt.Sprintf("%s may write unsigned, until any operator is revoked or you allow that again.", count(plan.Unsigned, "credential")))
+	}
+	if plan.Log > verify.LogOf(plan.Base) {
+		lines = append(lines, fmt.Sprintf("An earlier recovery began root log %d, and none of its epochs stay. Make sure that its cluster does not run.", plan.Log))
 	}
 	if reached := max(plan.Reached, shown); reached > plan.Base {
 		lines = append(lines, fmt.Sprintf("The registry is known to have reached epoch %d.", reached))

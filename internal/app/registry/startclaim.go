@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
@@ -38,7 +40,7 @@ type claimPlace struct {
 var (
 	ErrClaimed = errors.New("another copy of this folder has claimed the first start, and a second would give the epochs two roots: " +
 		"if that cluster is gone, recover the registry again")
-	ErrNoArbiter = errors.New("the backup's folder is not on this machine, so nothing keeps a second copy of these folders from starting too")
+	ErrNoArbiter = errors.New("this sealer cannot write in the backup's folder, so nothing keeps a second copy of these folders from starting too")
 )
 
 // requireClaim writes the ClaimFile for the backup that a recovery has read.
@@ -76,19 +78,47 @@ func (p *Process) dropClaim() error {
 
 // ClaimFirstStart ends MustClaim if it returns nil or ErrNoArbiter. It returns ErrHandedOver if a later recovery has replaced this one.
 func (p *Process) ClaimFirstStart(ctx context.Context) error {
+	var place claimPlace
+	text, err := userfile.ReadText(p.Path(ClaimFile))
+	if err == nil {
+		err = json.Unmarshal(text, &place)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.Path(ClaimFile), err)
+	}
 	key, err := verify.ParseRegistryKey(p.Settings.RegistryKey)
 	if err != nil {
 		return err
 	}
-	store, err := p.arbiter(ctx, key)
-	if errors.Is(err, ErrNoArbiter) {
-		if err := p.dropClaim(); err != nil {
-			return err
-		}
+	if place.Bucket == nil {
+		err = p.claimInFolder(ctx, place.Folder, key)
+	} else if store, invalid := bucket.NewS3(*place.Bucket, nil); invalid != nil {
+		return invalid
+	} else {
+		err = p.claim(ctx, store, key)
 	}
-	if err != nil {
-		return err
+	if err == nil || errors.Is(err, ErrNoArbiter) {
+		return cmp.Or(p.dropClaim(), err)
 	}
+	return err
+}
+
+// claimInFolder allows for a folder that is only on the machine that ran the recovery, or only that user's.
+func (p *Process) claimInFolder(ctx context.Context, dir string, key *verify.RegistryKey) error {
+	store := bucket.NewFolder(durable.UserFiles, dir)
+	_, ended, err := objects.Logs(ctx, store, key.ID())
+	if err == nil && len(ended) == 0 {
+		return ErrNoArbiter
+	} else if err == nil {
+		err = p.claim(ctx, store, key)
+	}
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w: %w", ErrNoArbiter, err)
+	}
+	return err
+}
+
+func (p *Process) claim(ctx context.Context, store bucket.Creator, key *verify.RegistryKey) error {
 	if _, _, err := objects.Handover(ctx, store, key, key.Log()); err == nil {
 		return ErrHandedOver
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -105,30 +135,8 @@ func (p *Process) ClaimFirstStart(ctx context.Context) error {
 		return err
 	}
 	holder, err := objects.ClaimStart(ctx, store, objects.LastLog(key), p.Self.ID, own)
-	if err != nil {
-		return err
-	} else if !bytes.Equal(holder, own) {
+	if err == nil && !bytes.Equal(holder, own) {
 		return ErrClaimed
 	}
-	return p.dropClaim()
-}
-
-func (p *Process) arbiter(ctx context.Context, key *verify.RegistryKey) (bucket.Creator, error) {
-	var place claimPlace
-	text, err := userfile.ReadText(p.Path(ClaimFile))
-	if err == nil {
-		err = json.Unmarshal(text, &place)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", p.Path(ClaimFile), err)
-	} else if place.Bucket != nil {
-		return bucket.NewS3(*place.Bucket, nil)
-	}
-	// The folder was on the machine that ran the recovery. It is here too if it has a hand-over.
-	store := bucket.NewFolder(durable.UserFiles, place.Folder)
-	_, ended, err := objects.Logs(ctx, store, key.ID())
-	if err == nil && len(ended) == 0 || errors.Is(err, fs.ErrPermission) {
-		err = ErrNoArbiter
-	}
-	return store, err
+	return err
 }

@@ -16,6 +16,8 @@ type RecoveryPlan struct {
 	Base            uint64
 	BaseTime        time.Time
 	Shards, Records int
+	// Log is the root log that the hand-over would end.
+	Log uint64
 	// Revocations are all that were made up to the epoch RevokedBy.
 	Revocations int
 	RevokedBy   uint64
@@ -30,7 +32,7 @@ type RecoveryPlan struct {
 // Plan needs Replay and WriteRoots to have succeeded.
 func (r *Recovery) Plan(ctx context.Context) (*RecoveryPlan, error) {
 	base, all, at := r.Base.Signed, r.stock.newest, r.Base.findings
-	p := &RecoveryPlan{Base: base.Epoch, BaseTime: base.Time.UTC(), Shards: len(r.Base.Shards), Revocations: len(r.Charter.Revoked), Unsigned: len(r.Charter.Unsigned), Reached: base.Epoch}
+	p := &RecoveryPlan{Base: base.Epoch, BaseTime: base.Time.UTC(), Shards: len(r.Base.Shards), Revocations: len(r.Charter.Revoked), Unsigned: len(r.Charter.Unsigned), Reached: base.Epoch, Log: r.Key.Log()}
 	for _, part := range r.Base.replayed.parts {
 		p.Records += part.Records
 	}
