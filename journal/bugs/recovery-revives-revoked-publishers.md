@@ -2,13 +2,14 @@
 State: fixed
 Kind: security
 Found by: a reviewer (a model), on real processes
-Test: `TestARecoveryShowsItsPlanBeforeItSigns`
+Test: `TestARecoveryShowsItsPlanBeforeItSigns`, `TestTheLossOfTheNewestCharterUndoesNoRevocation`
 
 **How it showed.** A charter could be 90 epochs older than the base without a word, and with `--epoch` any age gave only a warning. The revocations' epoch was printed after the hand-over had been stored.
 
 **Cause.** Nothing but its date shows that a charter is the last one.
 
 **Fix.** The plan always names that epoch, and says that whoever was revoked later gets their rights back. An archive stores its charter every 30 epochs, so the plan warns of one that is more than 10 s overdue, or that cannot be read. A script then stops unless it names the base.
+An archive keeps an earlier charter only if its text is the same, so the loss of the newest one gives no fewer revocations.
 
 **What remains.** A bucket that has lost all objects after some moment is exactly the bucket of a registry that died at that moment. Nothing can tell the two apart, so a revocation of the lost time is undone like a write, and the plan says from when.
-The same holds if only the newest charter is lost, and the one before it is not yet overdue. A hash of the charter in each segment would show that, and would be a new format.
+The same holds if a deleted charter is put in place of the newest, and is not yet overdue. A hash of the charter in each segment would show that, and would be a new format.

@@ -7,7 +7,7 @@ Found by: a tester (a model)
 
 **Cause.** The archive deleted its old charter as soon as it had stored the next, and a reader did not list again.
 
-**Fix.** The two newest charters stay. A reader that misses one lists again for as long as the listing changes.
+**Fix.** The two newest charters stay, if their text is the same. A reader that misses one lists again for as long as the listing changes.
 The same loop also deleted charters of later epochs, as a second copy of the archive may have stored. It now deletes a later name only if that is damaged, or is another text for the same epoch.
 
 **Test.** `TestACharterThatIsReplacedMeanwhileIsNotMissing` and `TestTheCharterThatWasStoredLastIsTheOneThatIsRead`.

@@ -113,7 +113,7 @@ func (s *Shelf) Charter(ctx context.Context, key *verify.RegistryKey) (*wire.Sig
 // keptCharters lets a reader who has listed the newest still read it after the next has been stored.
 const keptCharters = 2
 
-// PutCharter stores one, and then deletes all but the newest two. It returns nil only if the newest has the same text.
+// PutCharter stores one, and then deletes all but the newest two with its text. It returns nil only if the newest has the same text.
 func (s *Shelf) PutCharter(ctx context.Context, signed *wire.SignedCharter) error {
 	data, ofEpoch := codec.Append(nil, charterFile(signed)), s.prefix+"/"+registryFolder+"/"+epochLabel(signed.Epoch)
 	path := Named(ofEpoch, data)
@@ -129,14 +129,15 @@ func (s *Shelf) PutCharter(ctx context.Context, signed *wire.SignedCharter) erro
 	}
 	needless := slices.Clone(paths[:max(0, at+1-keptCharters)])
 	for _, other := range slices.Concat(paths[len(needless):at], paths[at+1:]) {
-		// A reader goes by the names, so none that says something else may come after this one.
+		// A reader goes by the names, so none that says something else may come after this one. Nor may
+		// one stay before it: should this be lost, a recovery would take that, and revive whoever has been revoked since.
 		switch kept, err := s.readCharter(ctx, other); {
 		case isLoss(err, local):
 			needless = append(needless, other)
 		case err != nil:
 			return err
-		case other < path || bytes.Equal(kept.Text, signed.Text):
-		case kept.Epoch == signed.Epoch:
+		case bytes.Equal(kept.Text, signed.Text):
+		case kept.Epoch <= signed.Epoch:
 			needless = append(needless, other)
 		default:
 			return fmt.Errorf("%v/%s is another charter, and of a later epoch than %d", s.Home(), other, signed.Epoch)
