@@ -71,7 +71,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (781)
+## Bugs: fixed (782)
 
 ### Lost data
 
@@ -681,6 +681,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An archive that started from an old copy of its disk kept purged values](bugs/old-disk-misses-a-purge.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [After a recovery, one surviving node made a quarter of all commands fail](bugs/old-node-fails-commands-after-recovery.md)
+- [A config from before `keep-history` passes the rehearsal, and cannot restore](bugs/older-config-cannot-restore.md)
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)

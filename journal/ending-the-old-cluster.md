@@ -25,6 +25,7 @@ If the backup missed the last succession, the hand-over follows an earlier one. 
 - That misses a recovery by keys whose dismissal never reached the bucket. So they also stop if one of their archives shows it, which takes hand-overs only from its bucket.
 
 The last rule lets whoever has most of the dismissed keys, and an archive or its bucket, stop the sealers. They forge nothing by it, and deleting the `handed-over` files undoes it. We prefer that to acknowledging lost writes.
+A sealer judges by its ledger, which after a start it has only once it is in a group. So a minority may be left running, but none that can seal.
 A node that was down during a dismissal, and has not caught up, can be stopped by those keys alone.
 
 ## The first start

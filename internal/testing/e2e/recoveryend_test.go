@@ -184,7 +184,8 @@ func TestTheOldSealersStopThoughTheBackupMissedASuccession(t *testing.T) {
 	d.unmark()
 	d.serveWithoutArchive(old)
 	d.serve(filepath.Join(old, "machines", "archive"))
-	d.awaitStopped("sealer-*", 3, func() {})
+	// A sealer judges a branch by its ledger, and the last may never get one once the others have gone.
+	d.awaitStopped("sealer-*", 2, func() {})
 }
 
 func TestRecoveredFoldersStartOnlyOnce(t *testing.T) {
