@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 type copier struct {
 	*testing.T
 	from    *Cluster
+	program string // unless it is today's
 	to, dir string // the copy's config, and the home folder, which has the states
 }
 
@@ -31,7 +33,7 @@ const (
 )
 
 func (c copier) command(ctx context.Context, flags, way string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "sh", "-c", fmt.Sprintf(`"$0" --config "$1" watch --prefix %s %s %s`, watched, flags, way), Binary(c), c.from.ConfigPath(), c.to)
+	cmd := exec.CommandContext(ctx, "sh", "-c", fmt.Sprintf(`"$0" --config "$1" watch --prefix %s %s %s`, watched, flags, way), cmp.Or(c.program, Binary(c)), c.from.ConfigPath(), c.to)
 	cmd.Dir, cmd.Env = c.dir, append(os.Environ(), "HOME="+c.dir)
 	return cmd
 }
@@ -74,7 +76,7 @@ func TestACopyThatIsRecoveredStopsAndItsAdviceMendsIt(t *testing.T) {
 			d := startDrill(t, quickBeats)
 			d.appoint("k1")
 			d.keepOffline()
-			c := copier{t, Start(t, longWindow), d.kept(registry.ClientFile), t.TempDir()}
+			c := copier{T: t, from: Start(t, longWindow), to: d.kept(registry.ClientFile), dir: t.TempDir()}
 			c.put("malware", "1")
 			c.want("", "--initial --state first", way)
 			var said strings.Builder
@@ -114,7 +116,7 @@ func TestAStateThatIsPutBackStepsThroughWhatItsCopyHas(t *testing.T) {
 	from := Start(t, longWindow)
 	for name, way := range map[string]string{"into": byInto, "pipe": byPipe} {
 		t.Run(name, func(t *testing.T) {
-			c := copier{t, from, Start(t, shortWindow).ConfigPath(), t.TempDir()}
+			c := copier{T: t, from: from, to: Start(t, shortWindow).ConfigPath(), dir: t.TempDir()}
 			c.put("a", "good")
 			c.want("", "--initial --state state", way)
 			backup := readFile(t, filepath.Join(c.dir, "state"))
@@ -140,7 +142,7 @@ func TestAStateThatIsPutBackStepsThroughWhatItsCopyHas(t *testing.T) {
 
 func TestNoOtherUseOfAStateLeavesACopyShort(t *testing.T) {
 	t.Parallel()
-	c := copier{t, Start(t, longWindow), Start(t, shortWindow).ConfigPath(), t.TempDir()}
+	c := copier{T: t, from: Start(t, longWindow), to: Start(t, shortWindow).ConfigPath(), dir: t.TempDir()}
 	c.put("a", "1")
 	for state, way := range map[string]string{"into": byInto, "pipe": byPipe} {
 		c.want("", "--initial --state "+state, way)
@@ -175,7 +177,7 @@ func TestTheRunThatFillsAGapMayNotPassOverEpochs(t *testing.T) {
 	t.Parallel()
 	const hidden = `--json | sed -u 's/[.]confirmed/.elsewhere/' | `
 	const remote = hidden + `"$0" --config "$2" import -`
-	c := copier{t, Start(t, longWindow), Start(t, shortWindow).ConfigPath(), t.TempDir()}
+	c := copier{T: t, from: Start(t, longWindow), to: Start(t, shortWindow).ConfigPath(), dir: t.TempDir()}
 	c.put("a", "1")
 	c.want("", "--initial --state first", remote)
 	c.put("draft", "1")
@@ -186,4 +188,24 @@ func TestTheRunThatFillsAGapMayNotPassOverEpochs(t *testing.T) {
 	c.want("without --catch-up until", since+" --state second --catch-up", remote)
 	c.want("", since+" --state third --catch-up", byInto)
 	Check(t, c.differs())
+}
+
+func TestACopyOfTheLastReleaseGoesOn(t *testing.T) {
+	t.Parallel()
+	c := copier{T: t, from: Start(t, longWindow), to: Start(t, shortWindow).ConfigPath(), dir: t.TempDir()}
+	released := c
+	released.program = Release(t, "17d23150")
+	for name, way := range map[string]string{"into": byInto, "pipe": byPipe} {
+		for _, state := range []string{name, name + "-without-bookmark"} {
+			c.put(state, "1")
+			if released.want("", "--initial --state "+state, way); state != name {
+				Check(t, os.RemoveAll(filepath.Join(c.dir, ".shardroot")))
+			}
+			for _, value := range []string{"2", ""} {
+				c.put(state, value)
+				c.want("", "--state "+state, way)
+				Check(t, c.differs())
+			}
+		}
+	}
 }
