@@ -1,6 +1,6 @@
 // The prefixes whose history is kept. The page takes them from its node, as it does the registry key.
 
-import { Client, type KeptPrefix } from "../src/index.js";
+import { Client, type KeptPrefix, OldConfigError, type RangeOptions } from "../src/index.js";
 import { getJSON, NODE_URL } from "./cluster.js";
 
 export class Keeping {
@@ -11,6 +11,15 @@ export class Keeping {
   /** Takes the list in a node's status. */
   update({ history }: { history: (KeptPrefix & { closed: boolean })[] }): KeptPrefix[] {
     return (this.prefixes = history.flatMap(({ closed, ...prefix }) => (closed ? [] : prefix)));
+  }
+
+  /** Proves a range. It may meet a version before the page has had the status that lists its prefix. */
+  async range(options: RangeOptions) {
+    return (await this.clientFor()).range(options).catch(async (error: unknown) => {
+      if (!(error instanceof OldConfigError)) throw error;
+      this.update(await getJSON("v1/status"));
+      return (await this.clientFor()).range(options);
+    });
   }
 
   /** Returns a client that knows the prefixes, in the page's root log. If a key is given, one must cover it. */

@@ -22,7 +22,7 @@ function list(keeping: Keeping, place: () => Place): void {
   answers.ask(
     async (signal) => {
       const { before, ...range } = place();
-      return { before, prefix: range.prefix, ...(await (await keeping.clientFor()).range({ ...range, limit: PAGE_RECORDS, signal })) };
+      return { before, prefix: range.prefix, ...(await keeping.range({ ...range, limit: PAGE_RECORDS, signal })) };
     },
     (answer) => {
       const { before, prefix, records, next, header } = answer;

@@ -98,7 +98,7 @@ function parseCount(text) {
 var parseHex = (text) => fromHex(text.replace(/\s/g, "").toLowerCase().replace(/^0x/, ""));
 
 // page/keeping.ts
-import { Client } from "./shardroot.js";
+import { Client, OldConfigError } from "./shardroot.js";
 var Keeping = class {
   constructor(follower) {
     this.follower = follower;
@@ -108,6 +108,14 @@ var Keeping = class {
   /** Takes the list in a node's status. */
   update({ history }) {
     return this.prefixes = history.flatMap(({ closed, ...prefix }) => closed ? [] : prefix);
+  }
+  /** Proves a range. It may meet a version before the page has had the status that lists its prefix. */
+  async range(options) {
+    return (await this.clientFor()).range(options).catch(async (error) => {
+      if (!(error instanceof OldConfigError)) throw error;
+      this.update(await getJSON("v1/status"));
+      return (await this.clientFor()).range(options);
+    });
   }
   /** Returns a client that knows the prefixes, in the page's root log. If a key is given, one must cover it. */
   async clientFor(key) {
@@ -261,7 +269,7 @@ function list(keeping2, place) {
   answers2.ask(
     async (signal) => {
       const { before, ...range } = place();
-      return { before, prefix: range.prefix, ...await (await keeping2.clientFor()).range({ ...range, limit: PAGE_RECORDS, signal }) };
+      return { before, prefix: range.prefix, ...await keeping2.range({ ...range, limit: PAGE_RECORDS, signal }) };
     },
     (answer) => {
       const { before, prefix, records, next, header } = answer;
