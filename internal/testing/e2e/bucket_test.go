@@ -119,7 +119,7 @@ func TestARegistryIsRestoredFromTheBucketOfItsArchive(t *testing.T) {
 	})
 	last := sealOne(t, c, client.Write{Key: []byte("last"), Value: []byte("v")})
 	awaitArchives(t, c, func(_ uint64, a []client.Archive) bool { return a[0].Backup.Epoch != nil && *a[0].Backup.Epoch >= last })
-	want, history := contents(t, c.Client), c.Run(t, "", "history", "kept/a").want(t, 0, "").Stdout
+	want, history := contents(t, c.Client, client.WithVersions()), c.Run(t, "", "history", "kept/a").want(t, 0, "").Stdout
 	key, old := c.Client.Verifier().Key(), filepath.Join(t.TempDir(), "old.json")
 	Check(t, os.WriteFile(old, readFile(t, c.ConfigPath()), 0o600))
 
@@ -141,7 +141,7 @@ func TestARegistryIsRestoredFromTheBucketOfItsArchive(t *testing.T) {
 	restored := Start(t, func(o *devcluster.Options) { o.Spec.Shards = 3 })
 	runWith(t, env, "verify-export", url, "--config", restored.ConfigPath()).want(t, 1, "nor has an archive of this registry written there")
 	done := reportOf(t, runWith(t, env, "restore", url, "--from", old, "--config", restored.ConfigPath(), "--json"))
-	if got := contents(t, restored.Client, client.MinEpoch(done.Epoch)); !maps.Equal(got, want) {
+	if got := contents(t, restored.Client, client.MinEpoch(done.Epoch), client.WithVersions()); !maps.Equal(got, want) {
 		t.Errorf("got %d records, want the %d that were sealed", len(got), len(want))
 	}
 	if got := restored.Run(t, "", "history", "kept/a").want(t, 0, "").Stdout; strings.Count(got, "\n") != strings.Count(history, "\n") {
