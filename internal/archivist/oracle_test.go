@@ -95,14 +95,14 @@ func (m *model) look(all map[string][]byte) picture {
 			continue
 		}
 		at, numbers := strings.Split(name, "/"), numbersIn(path.Base(name))
-		switch folder := at[len(at)-2]; {
-		case folder == "key":
+		switch at[len(at)-2] {
+		case "key":
 			keyFiles++
-		case folder == "roots":
+		case "roots":
 			p.roots = append(p.roots, wire.Epochs{First: numbers[0], End: numbers[1] + 1})
-		case folder == "registry":
+		case "registry":
 			charters[at[2]] = max(charters[at[2]], name)
-		case folder == "segments":
+		case "segments":
 			r, epochs := run{at[2], at[3]}, wire.Epochs{First: numbers[0], End: numbers[1] + 1}
 			if p.roots = append(p.roots, epochs); !m.hasParts(all, name) {
 				continue
