@@ -26,6 +26,9 @@ import (
 // A recovery is too slow for each report and each deletion, so a model that shares no code with the survey
 // looks at all of them. A real recovery judges each copy that the model doubts, and a sample of the others.
 
+// charterEpochs is by how much the manual lets a charter be older than the records.
+const charterEpochs = 90
+
 // A claim is the most that has been reported of a place.
 type claim struct {
 	end         uint64
@@ -157,7 +160,7 @@ func (m *model) bearsOut(p picture, c claim) bool {
 	if !p.hasKey || p.revocations < c.revocations || !p.roots.Has(0) {
 		return c.end == 0
 	}
-	return c.end == 0 || len(m.records(p, wire.KeyRange{}).Within(wire.Epochs{First: c.end - 1, End: min(p.roots[0].End, p.charterEpoch+91)})) > 0
+	return c.end == 0 || len(m.records(p, wire.KeyRange{}).Within(wire.Epochs{First: c.end - 1, End: min(p.roots[0].End, p.charterEpoch+charterEpochs+1)})) > 0
 }
 
 // recovers returns nil if a recovery from a place gives all that was claimed. That is the world's
@@ -206,6 +209,8 @@ func (w *world) recoversAt(ctx context.Context, place string, epoch *uint64, c c
 		return base, fmt.Errorf("epoch %d has another root, or %d records and not %d", base, plan.Records, len(w.states[base]))
 	case len(r.Charter.Revoked) < c.revocations:
 		return base, fmt.Errorf("the charter has %d revocations", len(r.Charter.Revoked))
+	case base > plan.RevokedBy+charterEpochs:
+		return base, fmt.Errorf("%w: epoch %d has a charter of epoch %d", errNotWhole, base, plan.RevokedBy)
 	case len(plan.Lacks) > 0:
 		return base, fmt.Errorf("%w: %w", errNotWhole, errors.Join(plan.Lacks...))
 	}
