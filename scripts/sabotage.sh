@@ -854,6 +854,30 @@ guard "the reading back of an object" internal/archivist TestARealBucketsFaultsC
 guard "the last whole backup" internal/archivist TestExpiryReachesTheObjectsOnlyBehindAWholeSnapshot \
 	internal/archivist/objects/discard.go 'return v.replaces(ctx, id, due, f.CharterEnd, shared)' 'return nil'
 
+guard "the other ranges' say in a deletion" internal/archivist/objects TestARunStaysWhileAnotherRangeIsStuckInIt \
+	internal/archivist/objects/discard.go '{v.wanted(), func(other RunID) bool { return other != id }}' ''
+
+guard "the order of runs" internal/archivist/objects TestTwoRunsNeverJustifyEachOthersDeletion \
+	internal/archivist/objects/discard.go 'return compareRuns(other, id) > 0' 'return other != id'
+
+guard "the judging of the listing that is deleted" internal/archivist/objects TestNoListingThatIsShortHasARunDeleted \
+	internal/archivist/objects/discard.go 'err := judge(t); err' 'err := error(nil); err'
+
+guard "a deletion's look at the parts" internal/archivist/objects TestARunWhoseFirstEpochLacksAPartReplacesNone \
+	internal/archivist/objects/discard.go '!v.readsHeirs || ' 'true || '
+
+guard "a second listing of the charters" internal/archivist/objects TestACharterThatIsReplacedMeanwhileIsNotMissing \
+	internal/archivist/objects/charter.go '!slices.Equal(paths, before)' 'before == nil'
+
+guard "a segment's wait for its parts" internal/archivist TestANewBucketGetsThePartsThatWentToTheOld \
+	internal/archivist/objects/upkeep.go 'r.parts[s][n] == 0 && r.parts[remote][n] == 0' 'n.first == 1<<60'
+
+guard "the order of segments" internal/archivist TestASegmentThatFailsLeavesNoHoleInTheBucket \
+	internal/archivist/objects/upkeep.go 'sent = group[0].first; err == nil' 'sent = group[0].first; true'
+
+guard "the check of a block's signatures" internal/archivist TestNoFalseRootGetsIntoABlock \
+	internal/archivist/objects/roots.go 'if rootlog.Signed(' 'if true || rootlog.Signed('
+
 guard "the check of a replay" internal/archivist TestNoObjectIsBelieved \
 	internal/tools/backup/replay.go 'data[0].Bytes() != r.shards.Find(shard.Number).Data' 'false'
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -48,7 +49,7 @@ func (s *Shelf) discardAtHome(ctx context.Context, q Query, id RunID, due wire.E
 	}
 	return discardFrom(ctx, s.Home(), q, id, func(t *tally) error {
 		v := newSurveyor(s.Home(), s)
-		v.runs = []*tally{t}
+		v.runs, v.readsHeirs = []*tally{t}, true
 		return v.mayDiscard(ctx, q, id, due, s.HasBucket())
 	})
 }
@@ -90,12 +91,10 @@ func (v *surveyor) mayDiscard(ctx context.Context, q Query, id RunID, due wire.E
 
 // replaces returns nil if the other runs have all that one has, at an epoch before a limit.
 func (v *surveyor) replaces(ctx context.Context, id RunID, due wire.EpochSet, limit uint64, shared bool) error {
-	at := slices.IndexFunc(v.runs, func(t *tally) bool { return t.run.ID() == id })
-	if at < 0 {
+	t, later := v.tallyOf(id), func(other RunID) bool { return compareRuns(other, id) > 0 }
+	if t == nil {
 		return errUnlisted
-	}
-	t, later := v.runs[at], func(other RunID) bool { return compareRuns(other, id) > 0 }
-	if err := t.update(ctx, v.own); err != nil {
+	} else if err := t.update(ctx, v.own); err != nil {
 		return err
 	}
 	x := v.reachOf(t)
@@ -108,7 +107,7 @@ func (v *surveyor) replaces(ctx context.Context, id RunID, due wire.EpochSet, li
 		if !shared {
 			within.First = endOf(t.complete) - 1
 		}
-		end, sources, err := v.some(ctx, within, []demand{{keys, later}, {v.wanted(), func(other RunID) bool { return other != id }}})
+		end, sources, err := v.heirs(ctx, within, []demand{{keys, later}, {v.wanted(), func(other RunID) bool { return other != id }}})
 		if err != nil {
 			return err
 		} else if end == 0 {
@@ -126,6 +125,39 @@ func (v *surveyor) replaces(ctx context.Context, id RunID, due wire.EpochSet, li
 		return err
 	} else if len(lacked) > 0 {
 		return fmt.Errorf("%v: %w of epochs %d to %d", id, ErrRootsNeeded, lacked[0].First, lacked[0].End-1)
+	}
+	return nil
+}
+
+// heirs is some, for runs that are to replace one. Names do not show a lost part, and most parts are of a run's
+// first epoch. So if v.readsHeirs is set, it reads that segment of each run that meets the first demand.
+func (v *surveyor) heirs(ctx context.Context, within wire.Epochs, demands []demand) (uint64, []Source, error) {
+	end, sources, err := v.some(ctx, within, demands)
+	for _, s := range sources {
+		t := v.tallyOf(s.Run.ID())
+		if !v.readsHeirs || t.firstRead || !slices.ContainsFunc(demands[0].keys, func(keys wire.KeyRange) bool { return keys.Overlaps(s.Keys.Lo, s.Keys.Hi) }) {
+			continue
+		} else if err := s.Run.List(ctx); err != nil {
+			return 0, nil, err
+		}
+		var fault error
+		for _, e := range s.Run.covering(s.Run.first) {
+			if err := s.Run.check(ctx, e, func(lost error) { fault = lost }); err != nil {
+				return 0, nil, err
+			}
+		}
+		if t.firstRead = true; s.Run.Extent().HomeEnd == s.Run.first {
+			t.fault, t.faultAt = cmp.Or(fault, fs.ErrNotExist), s.Run.first
+			return v.heirs(ctx, within, demands)
+		}
+	}
+	return end, sources, err
+}
+
+// tallyOf returns nil for a run that is not listed.
+func (v *surveyor) tallyOf(id RunID) *tally {
+	if at := slices.IndexFunc(v.runs, func(t *tally) bool { return t.run.ID() == id }); at >= 0 {
+		return v.runs[at]
 	}
 	return nil
 }

@@ -80,6 +80,21 @@ func TestARunStaysForItsDueEpochsItsRootsAndItsCharter(t *testing.T) {
 	s.discards(last, nil, nil)
 }
 
+func TestARunWhoseFirstEpochLacksAPartReplacesNone(t *testing.T) {
+	s := newSite(t, wire.KeyRange{})
+	old, next := s.run(1, 0, 10), s.shelf(1).Run(RunName(10, 1))
+	store := func() {
+		b := next.BuildAtHome(t.Context(), nil)
+		s.must(errors.Join(b.Begin(10, []byte("root"), Table{{}}), b.AddChange(0, true, new(wire.PageEdits)),
+			b.AddRows([]wire.Written{{Key: []byte("a"), Value: make([]byte, fullBytes)}}), b.Flush()))
+	}
+	store()
+	s.lose(next.path(partsFolder), "")
+	s.discards(old, nil, ErrNeeded)
+	store()
+	s.discards(old, nil, nil)
+}
+
 func TestWithoutACharterOrAKeyTheRecordsDecide(t *testing.T) {
 	s := newSite(t, wire.KeyRange{})
 	s.lose(KeyPrefix(s.key.ID()), "")

@@ -25,6 +25,8 @@ type surveyor struct {
 	store bucket.Store
 	// own, unless nil, knows of damaged objects.
 	own *Shelf
+	// readsHeirs is set for the survey that a deletion rests on.
+	readsHeirs bool
 
 	q    Query
 	runs []*tally // the latest first

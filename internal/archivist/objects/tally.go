@@ -38,6 +38,8 @@ type tally struct {
 	// fault, unless nil, is why the segment of the epoch faultAt could not be read.
 	fault   error
 	faultAt uint64
+	// firstRead says that the segment of the first epoch has been looked at.
+	firstRead bool
 }
 
 func epochLabel(epoch uint64) string { return fmt.Sprintf("%016d", epoch) }
