@@ -71,7 +71,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (782)
+## Bugs: fixed (784)
 
 ### Lost data
 
@@ -162,6 +162,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The import of a watch's pipe learned of lost changes, and ran on without a word](bugs/piped-import-swallows-a-loss.md)
 - [One run without --into left a copy short for good](bugs/plain-run-spoils-a-copys-state.md)
 - [A pin that is copied over a pruned step counts while unread rows could spoil it](bugs/pruned-pin-counts-beside-unread-rows.md)
+- [After a purge, a removed archive's run went with epochs that were due, and in no other](bugs/purge-deletes-a-removed-archives-due-epochs.md)
 - [A purge while one range's archive was down deleted the last whole backup](bugs/purge-deletes-the-last-whole-backup.md)
 - [A purge could delete a provable epoch because the sealers were away](bugs/purge-takes-silent-sealers-for-damage.md)
 - [Quiet nodes kept sealed writes from the archive for up to 8 s](bugs/quiet-nodes-keep-the-archive-waiting.md)
@@ -687,6 +688,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
 - [One part of a wide transaction could be sent 2,048 times for the price of one write](bugs/one-part-is-resent-on-the-whole-pass.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
+- [An archive that had sent nothing reported no trouble, if others' runs made a whole backup](bugs/other-archives-hide-a-first-upload.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)

@@ -177,17 +177,25 @@ func (d *drama) purgeSecret() {
 	d.write()
 	d.locked(func() { d.firstDue = max(d.firstDue, first) })
 	d.secrets = append(d.secrets, secret)
-	d.purge(first)
+	d.edit(func(all *wire.Archives) {
+		all.Shorter = append(slices.Clone(all.Shorter), wire.PastRetention{For: time.Duration(all.Epoch-first) * interval, Until: all.Epoch})
+	})
 	d.write()
 }
 
 func (d *drama) shortenRetention() {
 	const epochs = 8
-	d.locked(func() { d.firstDue = wire.NoEpoch })
+	var due uint64
+	d.locked(func() { due, d.firstDue = d.firstDue, wire.NoEpoch })
 	d.edit(func(all *wire.Archives) { all.Retention.For = epochs * interval })
-	for range 3 {
+	for range 4 {
 		d.write()
 	}
+	d.edit(func(all *wire.Archives) {
+		all.Shorter = append(slices.Clone(all.Shorter), wire.PastRetention{For: all.Retention.For, Until: all.Epoch})
+		all.Retention.For = wire.DefaultRetention.For
+	})
+	d.locked(func() { d.firstDue = max(due, d.epoch()-min(d.epoch(), epochs)) })
 }
 
 func (d *drama) reshape() {

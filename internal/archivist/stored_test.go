@@ -3,9 +3,11 @@ package archivist
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -256,4 +258,61 @@ func TestAnArchiveWithAnOldDiskStillPurges(t *testing.T) {
 	m.start().sealUntil("has no volume with purged epochs", func(*wire.ArchiveInfo) bool {
 		return m.library.Find(1) == nil && !hasNoise(w.objectsIn(store), "secret")
 	})
+}
+
+func TestAnArchiveThatHasSentNothingIsUnfinishedWhateverOthersHave(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
+	slow := &slowSegments{Store: store}
+	slow.gate.Lock()
+	m := w.joinWith(slow, wire.KeyRange{}).start()
+	t.Cleanup(slow.gate.Unlock)
+	other := w.joinWith(store, wire.KeyRange{}).start()
+	w.eventually("it has its first epoch", func() bool { return m.end() > 0 })
+	w.sealRandom(2 * lagBeats)
+	other.isBackedUp()
+	w.eventually("it reports the other's end, and its charter", func() bool {
+		b := m.reported().Backup
+		return b.End > w.epoch() && b.Charter != wire.Hash{}
+	})
+	for range 3 {
+		m.sealUntil("reports", func(*wire.ArchiveInfo) bool { return true })
+	}
+	if got := m.reported().Backup.Trouble; got != wire.BackupUnfinished {
+		t.Errorf("got the trouble %q", got)
+	}
+}
+
+// slowSegments takes none while its gate is locked.
+type slowSegments struct {
+	bucket.Store
+	gate sync.RWMutex
+}
+
+func (b *slowSegments) Put(ctx context.Context, name string, body io.ReadSeeker) error {
+	if strings.Contains(name, "/segments/") {
+		b.gate.RLock()
+		defer b.gate.RUnlock()
+	}
+	return b.Store.Put(ctx, name, body)
+}
+
+func TestARemovedArchivesDueEpochsStayUntilTheyHaveBeenFollowed(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
+	removed := w.joinWith(store, wire.KeyRange{}).start()
+	w.sealRandom(10)
+	removed.backsUp()
+	removed.halt()
+	// It has had the time to copy only its newest epoch again.
+	removed.open().beginsVolume(w.epoch())
+	removed.halt()
+	removed.start().isBackedUp()
+	w.eventually("both runs are in the bucket", func() bool { return len(namesWith(w.objectsIn(store), fmt.Sprintf("/%012d-", w.epoch()))) > 0 })
+	removed.halt()
+	m := w.joinWith(store, wire.KeyRange{})
+	w.edit(func(d *wire.Archives) { d.All = d.All[1:] })
+	m.open().hears().enforce(limits{expired: 4, purged: 4})
+	w.must(m.newSweeper().sweep(t.Context()))
+	w.replays(store, 4, w.epoch())
 }

@@ -47,13 +47,13 @@ func (s *sweeper) sweepStrays(ctx context.Context) error {
 	return failure
 }
 
-// keptOf returns the epochs that have not expired, and that some archive has, or is copying, of some keys.
+// keptOf returns the epochs that have not expired, and that some archive has, is copying, or has yet to follow, of some keys.
 func (s *sweeper) keptOf(keys wire.KeyRange) wire.EpochSet {
 	d := s.directory.Load()
-	kept := s.library.Complete(isAny)
+	kept := wire.SetOf(append(s.library.Complete(isAny), wire.Epochs{First: s.heldFrom(), End: wire.NoEpoch})...)
 	for _, other := range d.All {
 		if other.ID != s.cfg.Self && other.Keys.Overlaps(keys.Lo, keys.Hi) {
-			kept = wire.SetOf(slices.Concat(kept, other.Complete())...)
+			kept = wire.SetOf(slices.Concat(kept, other.Complete(), wire.EpochSet{{First: other.Next, End: wire.NoEpoch}})...)
 		}
 	}
 	return kept.Among(d.From(s.expiredBefore.Load()))

@@ -126,6 +126,9 @@ func (a *Archive) isStale(listedAt time.Time) bool {
 func (a *Archive) unsent() wire.EpochSet {
 	var have, atHome, lost []wire.Epochs
 	var end uint64
+	if found := a.backups.found.Load(); found != nil { // Other archives may have brought that far past all that this one has sent.
+		end = found.end - min(found.end, lagBeats)
+	}
 	for _, v := range a.library.All() {
 		x, first := v.Run().Extent(), v.Epochs().First
 		if a.isBorrowed(v) {

@@ -87,6 +87,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 		slices: tr.options.Shape.Shards(), ranges: map[string]wire.KeyRange{}, parts: map[string]bool{}, needs: map[string][]string{}, sound: map[*byte]bool{},
 	}
 	tr.setTamper(tr.standIn)
+	tr.patience *= 3
 	t.Cleanup(func() {
 		if tr.mu.Lock(); t.Failed() {
 			t.Logf("what happened:\n%s", strings.Join(tr.journal, "\n"))
@@ -211,7 +212,8 @@ func (tr *trial) launch(s *subject) {
 	})
 	last := self.Backup
 	if s.bucket = nil; p != nil {
-		s.bucket = p.Client(tr.tb, "")
+		client := p.Client(tr.tb, "")
+		s.bucket, client.Silence = client, time.Second // A busy machine must not pass for a bucket that is down.
 	}
 	s.reports = func(r *wire.ArchiveReport) {
 		tr.mu.Lock()
@@ -228,7 +230,7 @@ func (tr *trial) launch(s *subject) {
 		}
 		p.claim = claim{max(p.claim.end, b.End), max(p.claim.revocations, tr.hashes[b.Charter])}
 		seen := tr.inspect(p, fmt.Sprint("after a report of ", s.id))
-		if unsent := s.owes.Within(wire.Epochs{First: tr.firstDue, End: b.End}).Without(tr.model.records(seen, s.keys)); b.Trouble == 0 && len(unsent) > 0 {
+		if unsent := s.owes.Within(wire.Epochs{First: tr.firstDue, End: b.End - min(b.End, lagBeats)}).Without(tr.model.records(seen, s.keys)); b.Trouble == 0 && len(unsent) > 0 {
 			tr.broken = append(tr.broken, fmt.Sprintf("%v reports no trouble, and %s lacks its epochs %v", s.id, p.name, unsent))
 		}
 	}

@@ -45,6 +45,8 @@ type world struct {
 	tb      testing.TB
 	options readstest.Options
 	random  *rand.Rand
+	// patience is the limit of eventually.
+	patience time.Duration
 	// states has the records of each epoch.
 	states []map[string]string
 
@@ -82,7 +84,7 @@ func newWorld(tb testing.TB, o readstest.Options) *world {
 		o.Shape = committest.Small()
 	}
 	w := &world{
-		Cluster: readstest.New(tb, o), tb: tb, options: o, random: rand.New(rand.NewPCG(1, 2)), states: []map[string]string{{}},
+		Cluster: readstest.New(tb, o), tb: tb, options: o, patience: time.Minute, random: rand.New(rand.NewPCG(1, 2)), states: []map[string]string{{}},
 		directory: wire.Archives{EpochInterval: interval, Retention: wire.DefaultRetention}, members: map[wire.Peer]*member{},
 	}
 	w.RootTime, w.cutOff = time.Now(), map[wire.Peer]bool{}
@@ -276,7 +278,7 @@ func (m *member) reported() *wire.ArchiveInfo { return m.world.listed().Find(m.i
 // eventually waits for something to hold. Its limit only turns a hang into a failure.
 func (w *world) eventually(what string, holds func() bool) {
 	w.tb.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(w.patience); !holds(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			for _, a := range w.listed().All {
 				w.tb.Logf("%v: %+v", a.ID, a.ArchiveReport)

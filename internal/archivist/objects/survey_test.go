@@ -266,8 +266,12 @@ func TestARepeatedSurveyFollowsJoinsAndNoticesAnEmptiedPlace(t *testing.T) {
 	s.lose(r.path(segmentsFolder), "")
 	s.segment(r, 0, 25)
 	ends(26)
-	s.lose(r.path(segmentsFolder), "")
 	s.extend(r, 26, 27)
+	ends(28)
+	s.loseEpoch(r, 27)
+	ends(27)
+	s.loseEpoch(r, 0)
+	s.extend(r, 27, 28)
 	ends(0)
 }
 
@@ -290,7 +294,9 @@ func TestASurveyOfAMonthListsOnlyTheNewestRuns(t *testing.T) {
 		if path.Base(prefix) == partsFolder {
 			t.Error("the parts are listed")
 		}
-		if !ok {
+		if strings.Contains(r.URL.Path, segmentsFolder) {
+			return
+		} else if !ok {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -308,8 +314,10 @@ func TestASurveyOfAMonthListsOnlyTheNewestRuns(t *testing.T) {
 	shelf, q := NewShelf(nil, store, LastLog(s.key), wire.Archive(1)), s.query()
 	q.RootsGone = wire.EpochSet{{End: month}}
 	for _, most := range []int64{2 * (runs + month/runs/pageKeys), 2} {
-		if f, err := shelf.Survey(t.Context(), q); err != nil || f.End != month || pages.Load() > most {
-			t.Errorf("got %+v and %v after %d pages of segments, want at most %d", f, err, pages.Load(), most)
+		if f, err := shelf.Survey(t.Context(), q); err != nil {
+			t.Fatal(err)
+		} else if f.End != month || pages.Load() > most {
+			t.Errorf("got the end %d after %d pages of segments, want at most %d", f.End, pages.Load(), most)
 		}
 		pages.Store(0)
 	}

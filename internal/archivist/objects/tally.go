@@ -31,6 +31,8 @@ type tally struct {
 	// last is the segment with the newest epoch that is complete and unbroken, if hasLast.
 	last    name
 	hasLast bool
+	// head is then a segment with the first epoch.
+	head name
 
 	// keys, unless nil, are those of the epoch keysAt.
 	keys   *wire.KeyRange
@@ -68,13 +70,15 @@ func (t *tally) unbrokenEnd() uint64 {
 	return t.stored[0].End
 }
 
+func (t *tally) isOf(own *Shelf) bool { return own != nil && own.prefix == t.run.shelf.prefix }
+
 // add leaves out what own, which may be nil, knows to be damaged.
 func (t *tally) add(names []name, own *Shelf) {
 	stored, complete := slices.Clone(t.stored), slices.Clone(t.complete)
 	for _, n := range names {
 		t.end = max(t.end, n.last+1)
 	}
-	if own != nil && own.prefix == t.run.shelf.prefix {
+	if t.isOf(own) {
 		names = slices.DeleteFunc(names, func(n name) bool { return own.isSpoilt(t.run.name, n) })
 	}
 	for _, n := range names {
@@ -87,10 +91,14 @@ func (t *tally) add(names []name, own *Shelf) {
 		if n.lacking == 0 && n.last < t.unbrokenEnd() && (!t.hasLast || n.last >= t.last.last) {
 			t.last, t.hasLast = n, true
 		}
+		if n.first == t.run.first {
+			t.head = n
+		}
 	}
 }
 
-// update lists the run from its last whole epoch on. That epoch must still be there, which shows a place that has been emptied.
+// update lists the run from its last whole epoch on. That epoch must still be there, and the first one of an own run too,
+// since a place that is being emptied loses its objects in the order of their names.
 func (t *tally) update(ctx context.Context, own *Shelf) error {
 	if t.current = t.current || t.pinned; t.current {
 		return nil
@@ -98,6 +106,15 @@ func (t *tally) update(ctx context.Context, own *Shelf) error {
 	next, from := *t, t.run.first
 	if t.hasLast {
 		from = t.last.first
+	}
+	if t.hasLast && t.isOf(own) {
+		if body, err := t.run.shelf.Home().Open(ctx, t.run.path(t.head.String())); err == nil {
+			_ = body.Close() // Nothing of it is wanted.
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%v: %w", t.run.ID(), errShrunk)
+		} else if !isLoss(err, local) {
+			return err
+		}
 	}
 	names, err := t.run.segmentsFrom(ctx, from)
 	hasLast := func(n name) bool { return n.lacking == 0 && n.epochs().Has(t.last.last) }
