@@ -3,10 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (17)
+## Bugs: open (18)
 
 ### Lost data
 
+- [An import that is run again elsewhere, within a minute, can be overwritten by the first run](bugs/rerun-elsewhere-can-be-overwritten.md)
 - [A write that an only archive loses twice costs its shard up to the next full copy](bugs/twice-lost-write-costs-its-shard.md)
 
 ### Broken promise
@@ -71,7 +72,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (784)
+## Bugs: fixed (785)
 
 ### Lost data
 
@@ -199,6 +200,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
 - [Damage in different places on each member could lose a whole shard, though every record was sound on two disks](bugs/replayed-split-never-mends.md)
+- [An import that was run again was overwritten by the first run's earlier line](bugs/rerun-import-is-overwritten.md)
 - [A restarted archive forgot a late shard that had merged with another](bugs/restart-forgets-half-of-a-merged-shard.md)
 - [A new archive that restarted while a shard was silent lost that shard's epochs](bugs/restarted-new-archive-gives-up-a-shard.md)
 - [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)

@@ -87,14 +87,22 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if feed, isFeed := source.(importer.Feed); isFeed && !options.Piped {
-		source = feed.Source // A file can be imported again.
-	} else if isFeed {
+	var summary importer.Summary
+	if feed, isFeed := source.(importer.Feed); isFeed && options.Piped {
 		defer a.onSignal(ctx, "importing until the watch ends")()
 		ctx = a.pastSignal(ctx)
+	} else {
+		if isFeed {
+			source = feed.Source // A file can be imported again.
+		}
+		trace := importer.LeaveTrace(c.confirmer.Folder, c.Key().Fingerprint())
+		defer func() { trace.End(summary) }()
+		source = trace.Guard(source, func() error { return c.AwaitEarlierWrites(ctx) }, func() {
+			a.warn("a key has several lines, and an earlier import may have ended with writes under way; waiting about a minute, until those can no longer be applied")
+		})
 	}
 	log := &importLog{app: a, progress: a.progress("Records sealed")}
-	summary, err := importer.Run(ctx, c, source, importer.Events{
+	summary, err = importer.Run(ctx, c, source, importer.Events{
 		BadLine: log.badLine, Unsealed: log.unsealed, Waits: a.warnOfWait,
 		Progress: func(s importer.Summary) { log.progress.set(s.Sealed, 0) },
 	})

@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -58,4 +61,39 @@ func TestInputThatWasCutOffIsNotTakenForWhole(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnImportOutlastsTheWritesOfOneThatWasKilled(t *testing.T) {
+	t.Parallel()
+	c, home := Start(t), t.TempDir()
+	importing := func() *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), Binary(t), "--config", c.ConfigPath(), "import", "-")
+		cmd.Env = append(cmd.Environ(), "HOME="+home)
+		return cmd
+	}
+	const first, second = `{"key":"k","value":"1"}` + "\n", `{"key":"k","value":"2"}` + "\n"
+	killed := importing()
+	input, err := killed.StdinPipe()
+	Check(t, err)
+	Check(t, killed.Start())
+	_, err = io.WriteString(input, first)
+	Check(t, err)
+	Eventually(t, func() error {
+		answer, err := c.Client.Get(t.Context(), []byte("k"))
+		if err == nil && !answer.Present {
+			err = errors.New("the first line is not sealed")
+		}
+		return err
+	})
+	Check(t, killed.Process.Kill())
+	_ = killed.Wait() // It was killed.
+
+	for _, waits := range []bool{true, false} {
+		again := importing()
+		again.Stdin = strings.NewReader(first + second)
+		out, err := again.CombinedOutput()
+		if err != nil || strings.Contains(string(out), "can no longer be applied") != waits {
+			t.Errorf("got %q and %v; want a wait: %v", out, err, waits)
+		}
+	}
 }
