@@ -271,9 +271,10 @@ func (b *Builder) checker(a *attempt, state *wire.ShardState) func(commitment.Ve
 }
 
 // checkPinned returns store.ErrDamaged unless the store has a pinned cut whole, and it is the sealed one (R10).
-func (b *Builder) checkPinned(a *attempt) error {
+// check is the store's Check or CheckNext.
+func (b *Builder) checkPinned(a *attempt, check func(shard uint32, seq uint64) error) error {
 	number, seq := a.state.Shard, a.state.Cut.Seq
-	if err := b.Store.Check(number, seq); err != nil {
+	if err := check(number, seq); err != nil {
 		return err
 	}
 	version, err := b.Store.At(number, seq)

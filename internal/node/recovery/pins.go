@@ -90,8 +90,10 @@ func (m *Manager) pinnedSeqs(c *Copy) (seqs []uint64) {
 	for _, p := range m.pinnedCuts(c) {
 		seqs = append(seqs, p.seq())
 	}
-	if p := c.past.copying; p != nil {
-		seqs = slices.Compact(slices.Sorted(slices.Values(append(seqs, p.seq()))))
+	for _, p := range []*pinnedCut{c.past.before, c.past.tended} {
+		if p != nil {
+			seqs = slices.Compact(slices.Sorted(slices.Values(append(seqs, p.seq()))))
+		}
 	}
 	return seqs
 }
@@ -261,8 +263,12 @@ func (m *Manager) checkPin(c *Copy, p *pinnedCut) []Job {
 	w.tending = true
 	var err error
 	a, newest := &attempt{state: p.state, slice: c.slice}, false
+	check := m.builder.Store.Check
+	if c.past.has(p) {
+		check = m.builder.Store.CheckNext // Nothing speaks against a cut of the window but that it has not been read.
+	}
 	return job(machine.Upkeep, func() {
-		err = m.builder.checkPinned(a)
+		err = m.builder.checkPinned(a, check)
 		storedSeq, _ := m.store.StoredSeq(p.state.Shard)
 		newest = storedSeq == p.seq()
 	}, func() []Job {

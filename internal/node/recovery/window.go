@@ -24,8 +24,9 @@ type windowCut struct {
 // A past is what a copy knows of the window beyond the store's version edits.
 type past struct {
 	cuts []windowCut
-	// copying, unless nil, is the cut that the store is being given.
-	copying *pinnedCut
+	// tended, unless nil, is the cut that was last taken up, and before the last sound one before it. The store keeps them even
+	// outside the window. Only the first cut costs a read of the whole shard, which may take longer than that cut has left.
+	tended, before *pinnedCut
 	// soundFrom, unless zero, is the epoch in which it served again after damage, or wire.NoEpoch until then.
 	soundFrom uint64
 }
@@ -49,9 +50,19 @@ func (m *Manager) reviewPast(c *Copy) {
 		p.soundFrom = m.epoch
 	}
 	p.cuts = slices.DeleteFunc(p.cuts, func(w windowCut) bool { return w.epochs.End <= m.windowStart })
-	if p.copying != nil && (p.copying.standing == sound || !p.has(p.copying)) {
-		p.copying = nil
+	if p.tended != nil && p.tended.standing != sound && !m.pinWork.tending && !p.has(p.tended) {
+		p.tended = nil
 	}
+	if !slices.ContainsFunc(m.window.scarce, func(g wire.Gap) bool { return g.Shard == c.Shard() && g.Last >= m.windowStart }) {
+		p.tended, p.before = nil, nil
+	}
+}
+
+func (p *past) takeUp(cut *pinnedCut) {
+	if p.tended != nil && p.tended.standing == sound {
+		p.before = p.tended
+	}
+	p.tended = cut
 }
 
 func (p *past) has(cut *pinnedCut) bool {
@@ -170,7 +181,7 @@ func (m *Manager) placeWindow() []Job {
 }
 
 // tendWindow starts the check or the copy of the oldest scarce cut. Rows serve the versions from their
-// own on, so in that order each copy stores only what its epoch changed.
+// own on, so in that order each copy reads and stores only what its epoch changed.
 func (m *Manager) tendWindow() []Job {
 	var owner *Copy
 	var oldest windowCut
@@ -193,10 +204,11 @@ func (m *Manager) tendWindow() []Job {
 	case owner == nil || m.env.Now() < oldest.retryAt: // It waits for a compaction.
 		return nil
 	case oldest.standing == doubted && m.store.Has(owner.Shard(), oldest.seq()):
+		owner.past.takeUp(oldest.pinnedCut)
 		return m.checkPin(owner, oldest.pinnedCut)
 	case !m.pinWork.mayCopy.Load():
 		return nil
 	}
-	owner.past.copying = oldest.pinnedCut
+	owner.past.takeUp(oldest.pinnedCut)
 	return m.copyPin(owner, oldest.pinnedCut)
 }

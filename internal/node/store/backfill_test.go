@@ -56,8 +56,10 @@ func (m *model) backfill(t *rapid.T) {
 		}
 		ok(t, r.PutValues(missing, values))
 	}
-	_, err = r.Finish(c.epoch, metaOf(c), nil)
-	ok(t, err)
+	v, err = r.Finish(c.epoch, metaOf(c), nil)
+	if ok(t, err); v.Totals() != c.version.Totals() {
+		t.Fatalf("the backfill counts %v, want %v", v.Totals(), c.version.Totals())
+	}
 	if m.inserted[c] = true; m.disk.crashed == nil {
 		m.filled[shard] = append(m.filled[shard], c)
 	}

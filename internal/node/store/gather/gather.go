@@ -121,13 +121,19 @@ func (g *Gatherer) EachAs(found func(number int) []rows.Item, count int, at func
 // EachPage is Each for the pages [from, to). It checks each against its slot, with no
 // stored leaf if distrustful, and ends at the first error from yield.
 func (g *Gatherer) EachPage(h *Hasher, from, to int, depth rows.Depth, distrustful bool, yield func(i int, e rows.Entries, items []rows.Item) error) error {
+	return g.eachChecked(h, to-from, func(k int) int { return from + k }, depth, distrustful, yield)
+}
+
+func (g *Gatherer) eachChecked(h *Hasher, count int, at func(k int) int, depth rows.Depth, distrustful bool,
+	yield func(i int, e rows.Entries, items []rows.Item) error,
+) error {
 	var failure error
-	err := g.Each(to-from, func(k int) int { return from + k }, depth, func(k int, items []rows.Item) bool {
-		if h.Spare = g.Page(h.Spare[:0], from+k, items); distrustful {
+	err := g.Each(count, at, depth, func(k int, items []rows.Item) bool {
+		if h.Spare = g.Page(h.Spare[:0], at(k), items); distrustful {
 			h.Spare.DropLeaves()
 		}
-		if failure = g.Check(h, from+k, h.Spare); failure == nil {
-			failure = yield(from+k, h.Spare, items)
+		if failure = g.Check(h, at(k), h.Spare); failure == nil {
+			failure = yield(at(k), h.Spare, items)
 		}
 		return failure == nil
 	})

@@ -67,9 +67,14 @@ func (g *Gatherer) EachRow(from, to, pages int, want func(i int) (sizeBytes int6
 
 // Scrub checks the pages [from, to) with their values, and passes each to yield until that returns an error.
 func (g *Gatherer) Scrub(from, to int, yield func(i int, e rows.Entries) error) error {
+	return g.ScrubEach(to-from, func(k int) int { return from + k }, yield)
+}
+
+// ScrubEach is Scrub for the pages at(0) to at(count-1), which ascend.
+func (g *Gatherer) ScrubEach(count int, at func(k int) int, yield func(i int, e rows.Entries) error) error {
 	h := NewHasher()
 	defer h.Release()
-	return g.EachPage(h, from, to, rows.Values, true, func(i int, e rows.Entries, items []rows.Item) error {
+	return g.eachChecked(h, count, at, rows.Values, true, func(i int, e rows.Entries, items []rows.Item) error {
 		if sound, err := g.SoundItems(items); err != nil {
 			return err
 		} else if len(sound) < len(items) {

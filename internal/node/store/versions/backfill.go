@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -58,8 +57,9 @@ func (s *Disk) Backfill(to *Version) (*Rebuild, error) {
 		return nil, to.Errorf("%w", ErrCompacting)
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	r.filling.settled = true
+	s.mu.Unlock()
+	r.reader = s.readPast(to)
 	return r, nil
 }
 
@@ -192,13 +192,8 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 	if err := r.endOverflows(); err != nil {
 		return nil, err
 	}
-	g := s.source.Gather(v)
-	var found state.Totals
-	err := g.Scrub(0, v.Dir().Len(), func(_ int, e entries) error {
-		found.Add(e.Totals())
-		return g.Failure()
-	})
-	if g.Release(); err != nil {
+	read, found, err := r.reader.finish(r.known)
+	if err != nil {
 		return nil, err
 	}
 	v = v.WithTotals(found)
@@ -244,6 +239,7 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 	if h.filling = nil; written.pruned {
 		return nil, v.Errorf("%w", state.ErrNotKept)
 	}
+	r.reader.keep(h, read)
 	return v, nil
 }
 
@@ -287,18 +283,6 @@ func (s *Disk) Pin(shard uint32, seqs []uint64) {
 func (s *Disk) Has(shard uint32, seq uint64) (yes bool) {
 	s.viewHistory(shard, func(h *history) { yes = h.hasEdit(seq) })
 	return yes
-}
-
-// Check reads all of a committed version from the disk, and returns ErrDamaged unless it is whole.
-func (s *Disk) Check(shard uint32, seq uint64) error {
-	v, _, err := s.readVersion(shard, seq)
-	if err == nil {
-		_, err = s.Scrub(v, nil, math.MaxInt)
-	}
-	if errors.Is(err, state.ErrNotKept) {
-		return fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, state.ErrDamaged)
-	}
-	return err
 }
 
 // Gaps lends yield each run of epochs, from the given one on, in which the shard may have had a cut

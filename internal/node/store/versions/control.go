@@ -34,7 +34,10 @@ func (c Control) Keeps(base *state.Layer) bool { return c.s.keeps(base) }
 
 // FoundBadValue implements gather.Index. The shard's next Load or repair checks all its values.
 func (c Control) FoundBadValue(shard uint32) {
-	c.s.withHistory(shard, func(h *history) { h.badValue = true })
+	c.s.withHistory(shard, func(h *history) {
+		h.badValue = true
+		h.setReading(&c.s.budget.History, nil)
+	})
 }
 
 // Newest returns a shard's last committed version if that is at hand, or else nil.

@@ -54,6 +54,9 @@ type history struct {
 	// rebuilding is the target of an unfinished repair.
 	rebuilding *Version
 	filling    *filling
+	// reading is of the past version that was last found whole, and readings counts its changes.
+	reading  *reading
+	readings uint64
 	// pinned are the batches whose edits stay outside the window.
 	pinned []uint64
 	// toMend has the ranges of KeepClues.

@@ -66,6 +66,9 @@ func (s *Disk) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) {
 		if floor := h.editAt(oldestEpoch); floor >= 0 {
 			s.pruneEdits(h, floor, pinnedEpochs)
 			h.forgetBefore(&s.budget.History, h.floor)
+			if h.reading != nil && !h.hasEdit(h.reading.seq) {
+				h.setReading(&s.budget.History, nil)
+			}
 			set, needs, newestSeq = h.set, h.needs(), h.edits[len(h.edits)-1].seq
 		}
 	})
@@ -174,6 +177,7 @@ func (s *Disk) Drop(shard uint32) error {
 		}
 		h.forget(&s.budget.History, len(h.kept))
 		h.cutTrail(&s.budget.History, len(h.trail))
+		h.setReading(&s.budget.History, nil)
 	})
 	if gone == nil {
 		return nil

@@ -51,6 +51,7 @@ type Rebuild struct {
 	// These are set in a Backfill.
 	past    *history
 	filling *filling
+	reader  *pastReader
 	next    *Version // the one of filling.nextSeq, once it has been read
 }
 
@@ -73,6 +74,7 @@ func (s *Disk) Rebuild(to *Version) (*Rebuild, error) {
 	h := s.historyOf(to.Shard())
 	s.mu.Lock()
 	h.rebuilding, h.filling = to, nil
+	h.setReading(&s.budget.History, nil)
 	r := &Rebuild{
 		disk: s, to: to, known: map[uint32]state.Totals{}, rotten: map[uint32]bool{},
 		badValue: h.badValue, losses: s.db.Losses(), headSeq: head.seq,
@@ -114,15 +116,18 @@ func (r *Rebuild) eachStored(pages []uint32, yield func(k int, stored []rows.Ite
 }
 
 // Differing reads the whole shard from disk, and returns the indexes of the pages
-// that are not yet as they should be, values included.
+// that are not yet as they should be, values included. A Backfill skips the pages that the last reading vouches for.
 func (r *Rebuild) Differing() (pages []uint32, err error) {
 	all, h := make([]uint32, r.to.Dir().Len()), gather.NewHasher()
 	defer h.Release()
 	for i := range all {
 		all[i] = uint32(i)
 	}
-	r.bare = true
-	err = r.eachStored(all, func(i int, stored []rows.Item, sound func() []rows.Item) {
+	if r.bare = r.past == nil; r.past != nil {
+		all = r.reader.others()
+	}
+	err = r.eachStored(all, func(k int, stored []rows.Item, sound func() []rows.Item) {
+		i := int(all[k])
 		r.bare, h.Spare = r.bare && len(stored) == 0, rows.AppendEntries(h.Spare[:0], stored)
 		h.Spare.DropLeaves()
 		switch {

@@ -36,12 +36,11 @@ func (s *Disk) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, er
 			return nil, err
 		}
 	}
-	if sizeBytes := gather.Copies * s.source.Sizes(v.Shard()).LargestBytes(); sizeBytes > gather.GroupBytes && s.largePages != nil {
-		if err := s.largePages.Take(context.Background(), sizeBytes); err != nil {
-			return nil, err
-		}
-		defer s.largePages.Add(-sizeBytes)
+	release, err := s.roomToScrub(v.Shard())
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	g := s.source.Gather(v)
 	defer g.Release()
 	err = g.Scrub(first, v.Dir().Len(), func(i int, e entries) error {
@@ -53,6 +52,15 @@ func (s *Disk) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, er
 		return gather.ErrEnough
 	})
 	return next, err
+}
+
+// roomToScrub waits for the memory that a shard's largest page takes, if that is much.
+func (s *Disk) roomToScrub(shard uint32) (release func(), err error) {
+	sizeBytes := gather.Copies * s.source.Sizes(shard).LargestBytes()
+	if sizeBytes <= gather.GroupBytes || s.largePages == nil {
+		return func() {}, nil
+	}
+	return func() { s.largePages.Add(-sizeBytes) }, s.largePages.Take(context.Background(), sizeBytes)
 }
 
 // checkHead returns ErrDamaged if the disk does not give the page list that a restart would need.
