@@ -72,7 +72,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (785)
+## Bugs: fixed (787)
 
 ### Lost data
 
@@ -647,6 +647,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A last copy on a full disk was not copied](bugs/last-copy-on-a-full-disk-waits.md)
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
 - [A node that had been paused refused valid writes as `bad_input`](bugs/late-node-calls-an-id-bad-input.md)
+- [A node waits 1.5 s for a late notice, and its readers with it](bugs/late-notice-stalls-reads.md)
 - [A peer that had been a second late did not get all its grace](bugs/late-peer-loses-its-grace.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
 - [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md)
@@ -770,6 +771,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pod is evicted beside one whose sealer is down](bugs/roll-evicts-beside-a-full-pod.md)
 - [A rollback never replaces two pods that cannot start](bugs/roll-never-ends-a-bad-update.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
+- [Each scarce epoch costs two reads of the whole shard](bugs/scarce-epochs-reread-the-shard.md)
 - [One object that failed to be read hid the damage of all after it](bugs/scrub-ends-at-the-first-failure.md)
 - [While sealing stalled, attestations took sealers far past their budget](bugs/sealer-backlog-passes-memory.md)
 - [A sealer went on after a failed fsync while it mended its old roots](bugs/sealer-outlives-failed-sync-of-a-mend.md)

@@ -61,6 +61,9 @@ type Link struct {
 	patience time.Duration               // given to this home; zero if it was not moved to since the last notice
 
 	grace time.Duration
+	// behindAt, unless zero, is when to leave the home because a peer has a later epoch. That word may
+	// be false, so it has a grace of its own, and cannot make the node slower to leave a silent home.
+	behindAt, behindGrace time.Duration
 
 	standIn atomic.Pointer[wire.Peer] // has answered in place of a silent sealer since the last notice
 
@@ -167,11 +170,13 @@ func (l *Link) move(now time.Duration) {
 	}
 	l.settle(order, order[next%len(order)])
 	l.patience = min(max(2*l.patience, minPatience), maxPatience)
-	l.greeted, l.urgent, l.lingers, l.moveAt = false, true, true, now+l.patience
+	l.greeted, l.urgent, l.lingers, l.moveAt, l.behindAt = false, true, true, now+l.patience, 0
 }
 
 func (l *Link) leaveAt() time.Duration {
-	if !l.lingers {
+	if l.behindAt != 0 {
+		return min(l.moveAt, l.behindAt)
+	} else if !l.lingers {
 		return l.moveAt
 	}
 	return l.moveAt + time.Duration(l.self.Number()/lingerNodes)*lingerStep
@@ -179,6 +184,19 @@ func (l *Link) leaveAt() time.Duration {
 
 // OthersHear takes a sign that some sealer sends notices.
 func (l *Link) OthersHear() { l.lingers = false }
+
+// PeerAhead takes a peer's word that it has a later epoch. The node's own deadline allows for a whole beat,
+// since it cannot know whether an offbeat is due. But readers who have seen that epoch are waiting now.
+func (l *Link) PeerAhead(now time.Duration) {
+	least := noticeGrace / 2
+	if l.standbyAt != 0 {
+		least = noticeGrace // A sealer of a large registry takes long to send all its notices.
+	}
+	if l.greeted && l.behindAt == 0 {
+		l.behindGrace = max(l.behindGrace, least)
+		l.behindAt = now + l.behindGrace
+	}
+}
 
 // Tick reports whether the home has changed, in which case the node must
 // attest again what is not yet sealed.
@@ -188,7 +206,9 @@ func (l *Link) Tick(now time.Duration) (moved bool) {
 		// their handshakes would add another.
 		l.moveAt, l.urgent, l.lingers = now+max(l.interval+noticeGrace, minPatience), true, true
 	} else if moved = now >= l.leaveAt(); moved {
-		if l.greeted {
+		if l.greeted && now < l.moveAt {
+			l.behindGrace = min(2*l.behindGrace, maxGrace)
+		} else if l.greeted {
 			l.grace = min(2*l.grace, maxGrace)
 		}
 		l.move(now)
@@ -245,8 +265,9 @@ func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
 		l.settle(l.Sealers(), from)
 	} else {
 		l.grace = max(l.grace-l.grace/graceDecay, noticeGrace)
+		l.behindGrace -= l.behindGrace / graceDecay
 	}
-	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
+	l.registered, l.greeted, l.patience, l.moveAt, l.behindAt = true, true, 0, now+l.interval+l.grace, 0
 	l.learn(m.Peers)
 	l.silent, l.lingers, l.healthWaits = nil, false, false
 	l.standIn.Store(nil)

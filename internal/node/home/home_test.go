@@ -53,6 +53,37 @@ func TestNodeReturnsToAHomeThatWasOnlyLate(t *testing.T) {
 	}
 }
 
+func TestNodeLeavesItsHomeSoonAfterAPeerHasTheOffbeat(t *testing.T) {
+	l := settled(1)
+	first, offbeat := l.Home(), interval/2
+	l.PeerAhead(offbeat)
+	if l.Tick(offbeat + noticeGrace/4) {
+		t.Fatal("the node has left a home whose notice may be on its way")
+	}
+	if at := l.Due(&wire.Report{}); at > offbeat+noticeGrace/2 || !l.Tick(at) || l.Home() == first {
+		t.Errorf("the home is still %v, %v after a peer had the epoch", first, at-offbeat)
+	}
+}
+
+func TestAPeerThatLiesAboutItsEpochMovesANodeSeldomAndDelaysNoMove(t *testing.T) {
+	const epochs = 60
+	l, moves := settled(1), 0
+	own := l.Home()
+	for now := time.Duration(0); now < epochs*interval/2; {
+		l.PeerAhead(now)
+		if now += interval / 2; l.Tick(now - 1) {
+			moves++
+		}
+		l.Notice(own, &wire.Notice{}, now)
+	}
+	if moves > epochs/3 {
+		t.Errorf("the node moved %d times in %d epochs", moves, epochs)
+	}
+	if !l.Tick(epochs*interval/2 + interval + noticeGrace) {
+		t.Error("the node stays longer at a silent home")
+	}
+}
+
 func TestHealthThatIsPutOffRidesWithAnAttestationOrFollowsTheNextNotice(t *testing.T) {
 	l := settled(1)
 	l.PutOffHealth()

@@ -45,6 +45,9 @@ func (s *Session) HearPulse(pulse *wire.Pulse) {
 	if pulse != nil && (!s.informed || pulse.Epoch > s.epoch+1) {
 		s.link.OthersHear()
 	}
+	if pulse != nil && s.informed && pulse.Epoch > s.epoch {
+		s.link.PeerAhead(s.env.Now())
+	}
 }
 
 // SealerDown takes another's word that a sealer is silent.
