@@ -8,7 +8,7 @@ The base is the newest epoch whose records the survey finds, and damage lowers i
 
 | Question | Options | Choice |
 |---|---|---|
-| What lies beyond the base? | Any later object, or only one well past it | More than 10 s and 3 epochs. Archives of two ranges never stop in the same epoch, and a charter or a block of roots may be an epoch ahead of the last segment. With no slack, scripts would be refused after most plain crashes |
+| What lies beyond the base? | Any later object, or only one well past it | More than 10 s and 3 epochs. Archives of two ranges never stop in the same epoch, and a charter or a block of roots may be an epoch ahead of the last segment. With no slack, scripts would be refused after most plain crashes. Later roots that equal the base's do not count, since archives of 17d23150 keep idle epochs back for a minute |
 | How does a script accept a warning? | A new flag, or `--epoch` | `--epoch`. It names the base, and scripts for the earlier release used it for just that. So a mistyped one is caught only at a terminal |
 | Do old nodes that show a later epoch stop a script? | | No, the plan only names it. Nodes without their sealers cannot make a backup any newer |
 | Is the question asked before the long work? | | After it, when all checks are made. The bucket and the seeds are looked at again once a person has answered |

@@ -94,7 +94,7 @@ func on(text string, fault buckettest.Fault) buckettest.Fault {
 
 func TestARecoveryShowsItsPlanBeforeItSigns(t *testing.T) {
 	t.Parallel()
-	d := foundDrill(t, quickBeats, "--window=20")
+	d := foundDrill(t, quickBeats, "--window=20", "--no-merges")
 	d.keepOffline()
 	c := d.open(nil)
 	c.get(t, "early", 40)
@@ -104,9 +104,8 @@ func TestARecoveryShowsItsPlanBeforeItSigns(t *testing.T) {
 	d.awaitBackedUp(early)
 	oldCharters := d.objects("/archive-1/registry/")
 	d.operate("revoke", "publisher", "gone", "--unlisted").want(t, 0, "")
-	c.get(t, "early", early+120)
 	last := c.put(t, "last", "")
-	d.awaitBackedUp(last)
+	d.awaitBackedUp(c.get(t, "last", last+120).Epoch)
 	d.kill()
 	args := d.restoreArgs("second", "k1")
 	rehearsal := []string{"verify-export", d.url, "--config", d.kept(registry.ReaderFile)}
@@ -115,6 +114,13 @@ func TestARecoveryShowsItsPlanBeforeItSigns(t *testing.T) {
 	taken := d.takeObjects("/segments/", func(first, _ uint64) bool { return first > early })
 	d.run(args...).want(t, exitRefused, "well past the base").want(t, exitRefused, "with --epoch")
 	d.answer("no", args...).want(t, exitRefused, "will be declared lost").want(t, exitRefused, "Type yes")
+	d.putObjects(taken)
+
+	// Epochs in which nothing changed are no loss, and an archive of release 17d23150 keeps those back.
+	taken = d.takeObjects("/segments/", func(first, _ uint64) bool { return first > last+40 })
+	if out := d.run(rehearsal...).want(t, 0, "ok"); strings.Contains(out.Stderr, "well past") {
+		t.Errorf("without the last idle epochs, the rehearsal said %q", out.Stderr)
+	}
 	d.putObjects(taken)
 
 	taken = d.takeObjects("/archive-1/registry/", everyObject)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file says what a hand-over would keep and lose, before anything is signed (B13).
@@ -63,12 +65,41 @@ func (r *Recovery) Plan(ctx context.Context) (*RecoveryPlan, error) {
 			p.Doubts = append(p.Doubts, fmt.Errorf("%v has its keys up to epoch %d, well past the base; another archive may still have the rest on its disk", run.Run, run.End-1))
 		}
 	}
-	if all.Reach > shown && r.stock.isFarBeyond(base.Epoch, p.Reached) {
+	logged, changed, err := r.lastRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Roots that stay the same lose nothing, and archives of release 17d23150 keep such epochs back for a minute. A charter shows no root.
+	if all.Reach > shown && (changed && r.stock.isFarBeyond(base.Epoch, logged) || r.stock.isFarBeyond(logged+objects.CharterEpochs, p.Reached)) {
 		p.Doubts = append(p.Doubts, fmt.Errorf("the backup shows that the registry reached epoch %d, well past the base; it may have lost objects, or an archive may still have them on its disk", p.Reached))
 	}
-	var err error
 	p.RevokedBy, err = r.charterEpoch(ctx)
 	return p, err
+}
+
+// lastRoot returns the last epoch in the blocks of the root log, or the base if that is later, and whether its root may be another than the base's.
+func (r *Recovery) lastRoot(ctx context.Context) (epoch uint64, changed bool, _ error) {
+	var last string
+	epoch = r.Base.Signed.Epoch
+	for name, epochs := range r.blocks {
+		if end := rootlog.Lost(r.Key.Lost()).Clip(epochs.First, epochs.End); end > epoch+1 {
+			last, epoch = name, end-1
+		}
+	}
+	if last == "" {
+		return epoch, false, nil
+	}
+	block, err := objects.ReadBlock(ctx, r.place, r.Key.ID(), last)
+	if isDamage(err) {
+		return epoch, true, nil
+	} else if err != nil {
+		return 0, false, err
+	}
+	if i := epoch - r.blocks[last].First; i > 0 && i <= uint64(len(block.Rest)) {
+		return epoch, verify.Root(block.Rest[i-1].Root) != r.Base.Signed.Root, nil
+	}
+	first, err := r.Key.CheckSignedRoot(block.First)
+	return epoch, err != nil || first.Epoch != epoch || first.Root != r.Base.Signed.Root, nil
 }
 
 // charterEpoch returns the epoch up to which the Charter has every revocation.
