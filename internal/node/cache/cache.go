@@ -177,6 +177,7 @@ func (c *Cache) Assign(m *wire.Assignment) {
 func (c *Cache) shardFor(state *wire.ShardState) *Shard {
 	s := &Shard{Route: state.Route(), Traffic: new(Traffic), following: &following{staleFences: true, namedAt: c.env.Now()}}
 	s.homeList = homesOf(&s.Route)
+	c.listStates(s)
 	old := c.ShardOf(state.Lo)
 	switch {
 	case old == nil:

@@ -251,11 +251,17 @@ func (c *Cache) install(s *state, entries []*entry) {
 		}
 	}
 	c.heldBytes.Store(c.usedBytes)
+	added := pageList(nil).with(entries)
 	for _, sh := range c.shards() {
+		if len(overlapping(added, sh.keys())) == 0 {
+			continue
+		} else if !slices.Contains(sh.states, s) {
+			c.listStates(sh)
+		}
 		if c.noteFilled(sh); slices.Contains(sh.earlier, s) {
-			c.follow(sh, sh.latest, pageList(nil).with(entries))
+			c.follow(sh, sh.latest, added)
 		} else if s == sh.latest && sh.upcoming != nil {
-			c.follow(sh, sh.upcoming, pageList(nil).with(entries))
+			c.follow(sh, sh.upcoming, added)
 		}
 	}
 }

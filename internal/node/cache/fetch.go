@@ -294,7 +294,7 @@ func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool
 	var pages pageList
 	if n.kind == wire.WantsPages {
 		var base *state
-		if base, pages = c.baseFor(n.state, n.keys); base != nil {
+		if base, pages = s.baseFor(n.state, n.keys); base != nil {
 			want.Base, want.Held = new(base.name), wire.KeyRange{Lo: pages[0].Lo, Hi: pages[len(pages)-1].Hi}
 			want.Keys.Hi, weight = page.MinBound(want.Keys.Hi, want.Held.Hi), min(len(pages), followWeight)
 		} else if weight = wholeWeight; n.named != nil {

@@ -34,6 +34,7 @@ type Shard struct {
 	*Traffic
 
 	homeList []wire.Peer
+	states   []*state // those of the cache that have pages among its keys, oldest first
 	*following
 }
 

@@ -122,6 +122,10 @@ func (c *Cache) trimTo(limitBytes int64, valueEpochs uint64) {
 			byKey[keyOf(&s.name)], c.usedBytes = s, c.usedBytes+sizeBytes
 		}
 	}
-	c.states = slices.DeleteFunc(c.states, func(s *state) bool { return byKey[keyOf(&s.name)] == nil })
+	dropped := func(s *state) bool { return byKey[keyOf(&s.name)] == nil }
+	c.states = slices.DeleteFunc(c.states, dropped)
+	for _, sh := range c.shards() {
+		sh.states = slices.DeleteFunc(sh.states, dropped)
+	}
 	c.byKey.Store(&byKey)
 }

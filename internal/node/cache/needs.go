@@ -147,7 +147,7 @@ func (c *Cache) demand(s *state, key []byte, direct bool) *need {
 		c.hasten(n)
 		return n
 	}
-	base, _ := c.baseFor(s, only(key))
+	base, _ := sh.baseFor(s, only(key))
 	if base == nil && s != sh.latest && s.name.Epoch != wire.NoEpoch && s.name.Shard == sh.Shard && c.find(&sh.latest.name) == sh.latest {
 		return c.demand(sh.latest, key, direct) // Readers of ten epochs would each have the page sent whole.
 	}
@@ -204,7 +204,7 @@ func (c *Cache) fill(sh *Shard) {
 func (c *Cache) lackedStrips(sh *Shard) (lacked []wire.KeyRange) {
 	for i := range sh.fences {
 		keys := sh.strip(i)
-		if sh.owns(c.cfg.Self, i) && !slices.ContainsFunc(c.states, func(s *state) bool { return s.list().find(keys.Lo) != nil }) {
+		if sh.owns(c.cfg.Self, i) && !slices.ContainsFunc(sh.states, func(s *state) bool { return s.list().find(keys.Lo) != nil }) {
 			lacked = append(lacked, keys)
 		}
 	}

@@ -147,8 +147,13 @@ func (c *Cache) stateOf(name wire.StateName, trusted bool) *state {
 	return s
 }
 
+// listStates finds the states of sh. A node may cache many shards, and no search for a page goes through those of the others.
+func (c *Cache) listStates(sh *Shard) {
+	sh.states = slices.DeleteFunc(slices.Clone(c.states), func(s *state) bool { return len(overlapping(s.list(), sh.keys())) == 0 })
+}
+
 // baseFor returns the state nearest to s that has the page at the start of keys, with the pages of it to build on.
-func (c *Cache) baseFor(s *state, keys wire.KeyRange) (base *state, pages pageList) {
+func (sh *Shard) baseFor(s *state, keys wire.KeyRange) (base *state, pages pageList) {
 	distance := func(t *state) uint64 {
 		d := max(s.name.Seq, t.name.Seq) - min(s.name.Seq, t.name.Seq)
 		if t.name.Epoch == wire.NoEpoch && s.name.Epoch != wire.NoEpoch {
@@ -156,7 +161,7 @@ func (c *Cache) baseFor(s *state, keys wire.KeyRange) (base *state, pages pageLi
 		}
 		return d
 	}
-	for _, t := range slices.Backward(c.states) { // Mostly s is new, and only the first is searched.
+	for _, t := range slices.Backward(sh.states) { // Mostly s is new, and only the first is searched.
 		if t != s && (base == nil || distance(t) < distance(base)) && t.list().find(keys.Lo) != nil {
 			base = t
 		}

@@ -78,7 +78,7 @@ func (c *Cache) needFor(from wire.Peer, w *wire.PageWant) *need {
 	rest, lacked := s.list().lacks(wire.KeyRange{Lo: w.Keys.Lo, Hi: page.MinBound(w.Keys.Hi, sh.Hi)})
 	if !lacked {
 		return nil
-	} else if base, _ := c.baseFor(s, rest); base == nil || bytes.Equal(w.Keys.Hi, only(w.Keys.Lo).Hi) {
+	} else if base, _ := sh.baseFor(s, rest); base == nil || bytes.Equal(w.Keys.Hi, only(w.Keys.Lo).Hi) {
 		return c.demand(s, rest.Lo, true)
 	}
 	n := s.rangeWith(rest.Lo, true)
