@@ -1,5 +1,5 @@
 // How far away each node is. Any quicker reply lowers a distance. Slow replies only prompt a survey, and a distance
-// rises only if all of a survey's empty requests are slow too, so load does not pass for distance (journal/nearest-copy.md).
+// rises only if all of a survey's empty requests are equally slow, so load does not pass for distance (journal/nearest-copy.md).
 
 import { STALL_MS, Stalls } from "./stalls.js";
 
@@ -11,6 +11,8 @@ const FAR_MS = 15;
 const [FIRST_REPLIES, SLOW_REPLIES] = [3, 8];
 /** A survey sends up to so many requests, and a client runs so many surveys at once. */
 const [SURVEY_REQUESTS, MAX_SURVEYS] = [3, 4];
+/** A longer way adds the same to each, and a busy node does not. So they must agree to one part in so many of the rise. */
+const STEADY_PART = 4;
 /** The gaps between the surveys of a node, or of a site's strangers, double from the one to the other. */
 const [MIN_GAP_MS, MAX_GAP_MS] = [250, 8000];
 const MAX_KNOWN = 1 << 16;
@@ -140,16 +142,17 @@ export class Distances {
     if (this.surveys >= MAX_SURVEYS || !schedule.take()) return false;
     this.surveys++;
     try {
-      let least = Infinity;
+      let [least, most] = [Infinity, 0];
       for (let i = 0; i < SURVEY_REQUESTS && (way.replies < FIRST_REPLIES || least > way.ms + FAR_MS); i++) {
         const beganAt = performance.now();
         await this.ping(url);
-        least = Math.min(least, performance.now() - beganAt);
+        const tookMs = performance.now() - beganAt;
+        [least, most] = [Math.min(least, tookMs), Math.max(most, tookMs)];
         way.slowRun = 0;
         this.note(url, least);
       }
       // It may have been a stall after all, so the next survey comes soon.
-      if (least > way.ms + FAR_MS) [way.ms, way.surveys] = [least, new Schedule()];
+      if (least > way.ms + Math.max(FAR_MS, STEADY_PART * (most - least))) [way.ms, way.surveys] = [least, new Schedule()];
       if (way.site && way.ms <= (way.site.nearest?.ms ?? Infinity) + SLACK_MS) way.site.nearest = way;
       return true;
     } catch {

@@ -13,7 +13,7 @@ import (
 
 // This file measures how far away each node is. A distance is a round trip without the node's own work or
 // load. It starts as the time of a handshake, and any quicker reply lowers it. Slow replies only prompt a
-// survey, and a distance rises only if all of a survey's empty requests are slow too (journal/nearest-copy.md).
+// survey, and a distance rises only if all of a survey's empty requests are as slow as each other (journal/nearest-copy.md).
 
 const (
 	// NearSlack is the difference below which two short distances count as equal.
@@ -30,6 +30,8 @@ const (
 	surveyRequests = 3
 	surveyPause    = 20 * time.Millisecond
 	maxSurveys     = 4
+	// A longer way adds the same to each, and a busy node does not. So they must agree to one part in steadyPart of the rise.
+	steadyPart = 4
 	// The gaps between the surveys of a node or a site double from minSurveyGap to maxSurveyGap.
 	minSurveyGap = 250 * time.Millisecond
 	maxSurveyGap = 8 * time.Second
@@ -163,7 +165,7 @@ func (n *Node) startSurvey(surveys *schedule, at time.Duration) bool {
 }
 
 func (n *Node) survey() {
-	least := DialTimeout
+	least, most := DialTimeout, time.Duration(0)
 	for i := range surveyRequests {
 		if i > 0 {
 			time.Sleep(surveyPause)
@@ -171,9 +173,13 @@ func (n *Node) survey() {
 		began := time.Now()
 		request := http1.Request{Target: []byte(httpwire.PathLive), Deadline: began.Add(DialTimeout)}
 		_, err := n.host.Do(context.Background(), &request)
-		if least = min(least, time.Since(began)); err != nil || least <= n.RoundTrip()+farMargin {
+		took := time.Since(began)
+		if least, most = min(least, took), max(most, took); err != nil || least <= n.RoundTrip()+farMargin {
 			return // Replied has seen to a quick one.
 		}
+	}
+	if steadyPart*(most-least) > least-n.RoundTrip() {
+		return
 	}
 	n.settle(least)
 	// It may have been a stall after all, so the next survey comes soon.
