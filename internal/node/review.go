@@ -56,6 +56,7 @@ func (n *Node) review() {
 	}
 	n.links.Review()
 	n.aids.Review()
+	n.config.Gate.Press(n.allowance.Pressed(n.env.Now()) || n.queue.Behind())
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2
 	n.memory.Review(n.room.Review(), n.allowance)
 	n.appeals.Review()

@@ -58,9 +58,10 @@ type Allowance struct {
 	limitBytes, borrowedBytes int64
 	// freedBytes is the part of FinishedBytes that has made room for more. It does not grow
 	// while the seal is late, since more work could starve sealers that share the nodes' cores.
-	freedBytes int64
-	aheadBytes int64         // the Speed's window, which does not grow then either
-	storedAt   time.Duration // when little was last seen to wait for the store
+	freedBytes   int64
+	aheadBytes   int64         // the Speed's window, which does not grow then either
+	storedAt     time.Duration // when little was last seen to wait for the store
+	pressedUntil time.Duration
 
 	windowBytes atomic.Int64
 	postedBytes atomic.Int64 // submitted, and waiting for the loop
@@ -146,6 +147,14 @@ func (a *Allowance) Window() int64 { return a.windowBytes.Load() }
 // Full reports whether senders are filling the window.
 func (a *Allowance) Full() bool {
 	return a.OwnBytes-a.FinishedBytes >= (a.Window()-a.FinishedBytes)*3/4
+}
+
+// Pressed is asked a few times an epoch, and reports whether senders have filled the window within the last.
+func (a *Allowance) Pressed(now time.Duration) bool {
+	if a.Full() {
+		a.pressedUntil = now + a.means.Interval
+	}
+	return now < a.pressedUntil
 }
 
 // StoreBehind reports whether much has waited for the store for long. A seal brings it a whole epoch's writes at once.

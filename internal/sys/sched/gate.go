@@ -16,8 +16,8 @@ const (
 	batchShare, vitalShare = 0.6, 0.3
 	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
 	leastLowShare = 0.15
-	// The process is taken to get at least leastGot of its cores.
-	leastGot = 0.1
+	// The process is taken to get at least leastGot of its cores. While it is pressed, its reads and jobs are taken to get leastCounted.
+	leastGot, leastCounted = 0.1, 0.03
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
 	maxReadWait, maxRetryAfter = 100 * time.Millisecond, time.Second
 	// Reads that are under way for crowdedShare of the time have all that they can get.
@@ -42,7 +42,8 @@ type Gate struct {
 	kept, lesser, lowest account
 	paidAt               time.Duration
 	gotAt, processCPU    time.Duration
-	got                  float64 // the cores that the process has lately had
+	counted              time.Duration // what reads and Batch and Vital jobs had used by then
+	got                  float64       // the cores that the process has lately had, or while it is pressed, that those have
 
 	// These are for the caller of Crowded.
 	crowdedAt, chargedThen, cpuThen time.Duration
@@ -125,6 +126,14 @@ func (w Watch) End(reads int, low bool) {
 	}
 	if w.gate.all.charge(reads, took); low {
 		w.gate.low.charge(1, took)
+	}
+}
+
+// Press tells whether more writes are offered than the process takes. Reads then get their share only of what they and the jobs
+// use, so they gain nothing by starving those. At other times that would hold back reads for which there is room.
+func (g *Gate) Press(pressed bool) {
+	if g != nil {
+		g.s.change(func(now time.Duration) { g.s.turns.Press(pressed, now) })
 	}
 }
 
@@ -230,13 +239,22 @@ func (g *Gate) look(now time.Duration) {
 		s.weigh(now)
 	}
 	if elapsed := now - g.gotAt; elapsed >= weighGap {
-		cpu := s.processCPU()
-		g.got = (g.got*float64(4*weighGap) + float64(cpu-g.processCPU)) / float64(4*weighGap+elapsed)
-		g.gotAt, g.processCPU = now, cpu
+		cpu, counted := s.processCPU(), s.cpu[machine.Batch]+s.cpu[machine.Vital]+time.Duration(g.all.charged.Load())
+		used := cpu - g.processCPU
+		if s.turns.pressed {
+			// The rest is the overhead of both, in the loop, the kernel and the collector, and must not all come out of the jobs' share.
+			used = counted - g.counted
+		}
+		g.got = (g.got*float64(4*weighGap) + float64(used)) / float64(4*weighGap+elapsed)
+		g.gotAt, g.processCPU, g.counted = now, cpu, counted
 	}
 	// Jobs that wait for a core take all that the process can get, which is less than its cores if it shares them.
 	var got float64
-	if s.turns.Lag() > g.slack {
+	switch {
+	case s.turns.Lag() <= g.slack:
+	case s.turns.pressed:
+		got = max(g.got, leastCounted*float64(s.cores))
+	default:
 		got = max(g.got, leastGot*float64(s.cores))
 	}
 	wanted, vital := s.turns.Wanted(), min(len(s.turns.running[machine.Vital]), s.cores)

@@ -48,6 +48,7 @@ type Turns struct {
 	running, waiting [machine.Classes][]*Turn
 	at               time.Duration
 
+	pressed    bool // see Press
 	lag        time.Duration
 	unweighed  time.Duration // for which Batch or Vital jobs have been under way since the last Weigh
 	upkeepDebt time.Duration // the time of its turns beyond its share
@@ -91,6 +92,13 @@ func (ts *Turns) Weigh(cpu, waited, now time.Duration) {
 		ts.lag = min(max(0, ts.lag+scale(lack, float64(elapsed)/float64(max(wanted, elapsed)))), maxLag)
 	}
 	ts.unweighed = 0
+}
+
+// Press tells whether more writes are offered than the process takes. A rest of the jobs then makes up for no more
+// than its length. It only shows that flow control has fitted the writes to what the jobs have had.
+func (ts *Turns) Press(pressed bool, now time.Duration) {
+	ts.account(now)
+	ts.pressed = pressed
 }
 
 // Unweighed returns for how long such jobs have been under way since the last Weigh. Their lag has grown by that at most.
@@ -141,10 +149,13 @@ func (ts *Turns) recent(class machine.Class) []*Turn {
 // account brings the sums up to now. The same turns have been under way since its last call.
 func (ts *Turns) account(now time.Duration) {
 	elapsed := now - ts.at
-	if ts.Wanted() == 0 {
-		ts.lag = max(0, ts.lag-elapsed*forgetting)
-	} else {
+	switch {
+	case ts.Wanted() > 0:
 		ts.unweighed += elapsed
+	case ts.pressed:
+		ts.lag = max(0, ts.lag-elapsed)
+	default:
+		ts.lag = max(0, ts.lag-elapsed*forgetting)
 	}
 	recent := ts.recent(machine.Upkeep)
 	for _, t := range recent[min(len(recent), ts.lent()):] {
