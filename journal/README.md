@@ -72,7 +72,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (787)
+## Bugs: fixed (791)
 
 ### Lost data
 
@@ -534,7 +534,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Bursts of writes kept a small hold from ending before it had filled a disk](bugs/bursts-hide-a-hold-that-fills-a-disk.md)
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
 - [A contended key got two honest primaries banned, and the shard could then not leave the third](bugs/busy-key-bans-honest-primaries.md)
+- [Clients take a busy primary for a distant one, and swamp its backups](bugs/busy-primary-seems-far.md)
 - [A former holder that had become a cache did not prove its own old epochs](bugs/cache-hides-a-former-holders-epochs.md)
+- [A node that caches many shards searches the states of all for each page](bugs/caches-scan-all-states.md)
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
 - [After a node's clock stepped back, it asked no sealer until the clock had caught up](bugs/clock-step-silences-the-sealers.md)
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
@@ -691,6 +693,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
 - [One part of a wide transaction could be sent 2,048 times for the price of one write](bugs/one-part-is-resent-on-the-whole-pass.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
+- [When all nodes are full, ordinary shards get caches, which fill them further](bugs/ordinary-shards-get-caches.md)
 - [An archive that had sent nothing reported no trouble, if others' runs made a whole backup](bugs/other-archives-hide-a-first-upload.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
@@ -734,6 +737,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`readdress` could put two replicas of a shard, or two sealers, on one machine](bugs/readdress-mixes-domains.md)
 - [A machine whose archive and node were in two domains could not get a new address](bugs/readdress-refuses-a-machine-with-an-archive.md)
 - [`status` failed while a sealer led that had been readdressed and had not moved yet](bugs/readdressed-leader-hides-from-status.md)
+- [Past the peak, reads starve the batches, and the sealed rate stays down](bugs/reads-starve-batches-under-overload.md)
 - [`ready` asked a machine's old address until it timed out, if the machine was readdressed while it was off](bugs/ready-asks-old-address.md)
 - [`ready` says that the next machine can go, though that stops the roots](bugs/ready-passes-beside-a-dead-machine.md)
 - [`serve` and `ready` passed over a node whose volume was not mounted, so a rolling restart took every node down](bugs/ready-skips-missing-process.md)
@@ -993,6 +997,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
 - [Verifying from Python and C](other-languages.md)
 - [Fitting what kernels, balancers and other tools expect](outside-habits.md)
+- [Overload with reads](overload-with-reads.md)
 - [Overload](overload.md)
 - [A store built around pages](page-store.md)
 - [Making a shard's pages from an export's](pages-of-an-export.md)

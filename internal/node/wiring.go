@@ -110,7 +110,7 @@ func (n *Node) connectCores() {
 	n.readers = readable.New(n.env, n.shards, n.config.Keys.Manifest().Params.Shards(), n.reads, n.published)
 	n.heat = heat.New(heat.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Reads: n.reads, Crowded: n.config.Crowded, Busy: n.config.Busy,
-		Starting: func() bool { return n.recovery.Starting() },
+		Starting: func() bool { return n.recovery.Starting() }, Pressed: func() bool { return n.allowance.Pressed(n.env.Now()) },
 	})
 }
 

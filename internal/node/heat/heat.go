@@ -26,6 +26,8 @@ const (
 	// Hot shards overrun a crowded node if their reads are overrunWork of its work. That goes by time, since
 	// a read of a cold page costs as much as five writes. Reads that are held back keep a little more.
 	overrunWork = 0.2
+	// While senders wait for the node, it has too much to do in any case. The reads must then be pressedReads a second for each core.
+	pressedReads = 1000
 	// A shard has a part in that with one in overrunShare of the hot shards' reads.
 	overrunShare = 8
 	// It must also have had floodReads without cooling, which is more than its usual readers send at once after a stall.
@@ -57,6 +59,8 @@ type Config struct {
 	Busy    func() float64
 	// Starting reports whether the node has yet to check some of its shards.
 	Starting func() bool
+	// Pressed reports whether more writes are offered than the node takes.
+	Pressed func() bool
 }
 
 // A Gauge has the node's traffic at the last pulse.
@@ -68,6 +72,7 @@ type Gauge struct {
 	crowded  func() (held bool, share float64)
 	busy     func() float64
 	starting func() bool
+	pressed  func() bool
 
 	at    time.Duration
 	taken uint64             // the writes that the node had taken by then
@@ -87,7 +92,7 @@ type Gauge struct {
 
 // New returns the Gauge of a node that nobody has read.
 func New(c Config) *Gauge {
-	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy, starting: c.Starting, ahead: map[uint32]*ahead{}}
+	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy, starting: c.Starting, pressed: c.Pressed, ahead: map[uint32]*ahead{}}
 }
 
 // Held reports whether readers had lately been held back at the last pulse.
@@ -181,8 +186,12 @@ func (h *Gauge) measure(taken uint64) {
 	}
 	// Caches relieve a node only of shards that make much of its work.
 	// A node that its host starves seems crowded by a few reads, so they must also be half as many as the writes that it takes.
+	least := float64(taken-h.taken) / 2
+	if h.pressed() { // It would take more if it could.
+		least = max(least, pressedReads*float64(h.env.Cores())*elapsed.Seconds())
+	}
 	overruns := func(reads float64) bool {
-		return share*reads > overrunWork*allReads && 2*reads > float64(taken-h.taken)
+		return share*reads > overrunWork*allReads && reads > least
 	}
 	overrun, busy, flood := overruns(hotReads) || len(h.overrun) > 0 && h.held, 0.0, uint64(floodReads)
 	if h.starting() {

@@ -19,6 +19,7 @@ type hotReads struct {
 	hot, others uint64
 	share       float64 // of the node's work, if they crowd it
 	starting    bool
+	pressed     bool
 }
 
 func newGauge(t *testing.T, reads *hotReads) (*nodetest.Node, *Gauge) {
@@ -28,6 +29,7 @@ func newGauge(t *testing.T, reads *hotReads) (*nodetest.Node, *Gauge) {
 	return n, New(Config{
 		Env: n.Env, Session: n.Session, Shards: n.Shards, Reads: reads,
 		Crowded: func() (bool, float64) { return false, reads.share }, Starting: func() bool { return reads.starting },
+		Pressed: func() bool { return reads.pressed },
 	})
 }
 
@@ -56,6 +58,14 @@ func TestAShardOverrunsANodeOnlyIfItsReadsAreMuchOfTheWork(t *testing.T) {
 	}
 	if h.Pulse(taken) || h.TakeEpoch()[0] != 6000 {
 		t.Error("a pulse that came at once was measured")
+	}
+}
+
+func TestOrdinaryReadsOverrunNoNodeThatHoldsItsSendersBack(t *testing.T) {
+	for hot, want := range map[uint64]time.Duration{60: time.Hour, 1000: surgeGap} {
+		if took := surge(newGauge(t, &hotReads{hot: hot, share: 1, pressed: true})); took != want {
+			t.Errorf("%d reads in each %v: an overrun after %v, want %v", hot, surgeGap, took, want)
+		}
 	}
 }
 

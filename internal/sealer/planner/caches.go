@@ -75,9 +75,10 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 	}
 	heat := heard.Heat()
 	r.markFeeders(heat)
+	usual := r.usualLoad(heat)
 	for _, s := range r.shards {
 		now := state.Shard(s.Shard.Shard)
-		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached {
+		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached || usual.explains(heat[now.Shard]) {
 			continue
 		}
 		s.Shard, s.heat, s.strain, s.cachesDue = now, heat[now.Shard], 1, state.Epoch+1
@@ -111,7 +112,9 @@ func (r *round) overrunBy(s *shard, capacity float64) shortfall {
 
 func (r *round) planCaches() {
 	var short []shortfall
-	r.markFeeders(r.health.Heat())
+	heat := r.health.Heat()
+	r.markFeeders(heat)
+	usual := r.usualLoad(heat)
 	for _, s := range r.shards {
 		if len(s.Caches) == 0 {
 			if s.awaitsCaches(r.state) {
@@ -122,16 +125,16 @@ func (r *round) planCaches() {
 				continue
 			}
 		}
-		overrun := r.overrun(s)
+		overrun := r.overrun(s, usual)
 		lasting := min(r.easyRoom(s), s.lastEasyRoom)
 		s.lastEasyRoom = r.easyRoom(s)
-		switch capacity := r.trimCaches(s); {
+		switch capacity := r.trimCaches(s, usual); {
 		case overrun:
 			r.noteOverrun(s)
 			short = append(short, r.overrunBy(s, capacity))
 		case s.counted() > capacity: // A strain that the members have shown says nothing of caches, and so only keeps those.
 			short = append(short, shortfall{s, min(surge*s.demand(), maxGrowth*capacity) - capacity})
-		case s.servedEpochs > busyEpochs && lasting > headroom*capacity && r.mayGrowMuch(s):
+		case s.servedEpochs > busyEpochs && lasting > headroom*capacity && r.mayGrowMuch(s) && !usual.full:
 			short = append(short, shortfall{s, r.easyRoom(s) - capacity})
 		}
 	}
@@ -175,11 +178,11 @@ func (r *round) membersCapacity(s *shard) (capacity float64) {
 
 // overrun reports whether the shard's readers are waiting for lack of holders.
 // Without caches they may all be asking the primary.
-func (r *round) overrun(s *shard) bool {
+func (r *round) overrun(s *shard, usual usualLoad) bool {
 	if s.servedEpochs++; len(s.Caches) == 0 {
-		return s.heat.Overrun > 0
+		return s.heat.Overrun > 0 && !usual.explains(s.heat)
 	}
-	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Caches)
+	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Caches) && !(usual.full && usual.explains(s.heat))
 }
 
 // servers returns the nodes among which the shard's reads may be divided.
@@ -209,8 +212,12 @@ func (r *round) markSurges() {
 }
 
 // trimCaches dismisses the caches that are of no more use, and returns what the shard's other nodes carry.
-func (r *round) trimCaches(s *shard) (capacity float64) {
+func (r *round) trimCaches(s *shard, usual usualLoad) (capacity float64) {
 	all, need := r.membersCapacity(s), max(headroom*s.demand(), r.easyRoom(s))
+	ordinary := usual.full && headroom*s.counted() <= surge*usual.reads
+	if ordinary { // Its holders would be as busy without it.
+		need = 0
+	}
 	for _, p := range s.Caches {
 		all += r.capacity(r.host(p))
 	}
@@ -219,7 +226,7 @@ func (r *round) trimCaches(s *shard) (capacity float64) {
 	// After a full stop the reads that are counted say little.
 	restarted := len(s.Caches) > 0 && r.justRestarted(s)
 	// So they do while caches refuse them, since clients then hold the rest back.
-	surplus := len(s.Caches) > 0 && !restarted && !s.heat.Refusing && need <= max(capacity, keptShare*all)
+	surplus := len(s.Caches) > 0 && !restarted && (ordinary || !s.heat.Refusing) && need <= max(capacity, keptShare*all)
 	due := surplus && s.calmEpochs >= calmEpochs && need >= steadyShare*slices.Max(s.needs[:])
 	// Those that stay are spread evenly over the list, so that each keeps the keys that it has.
 	members, passed := capacity, 0.0

@@ -237,3 +237,71 @@ func TestFullMachinesCacheOnlyIfNoOthersAreLeft(t *testing.T) {
 		}
 	}
 }
+
+// overloadedWorld has 24 machines that are so busy, each of which is overrun by the reads of the first shard that it leads.
+// Those are some a second for all but shard 0.
+func overloadedWorld(t *testing.T, busyPercent uint8, some, first uint32) *world {
+	w := newWorld(t, 24, 96)
+	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{MachinePercent: busyPercent} }
+	for i := range w.loads {
+		w.loads[i].Reads = uint64(float64(some) * testInterval.Seconds())
+	}
+	w.run(2 * settleEpochs)
+	w.heat = func(p wire.Peer) []wire.Heat {
+		for _, s := range w.used() {
+			if s.Shard == 0 && s.Primary == p {
+				return []wire.Heat{{ReadsPerSecond: first, BusyPercent: busyPercent, Overrun: true}}
+			} else if s.Primary == p {
+				return []wire.Heat{{Shard: s.Shard, ReadsPerSecond: 2 * some, BusyPercent: busyPercent, Overrun: true}}
+			}
+		}
+		return nil
+	}
+	return w
+}
+
+func cachedShards(w *world) (numbers []uint32) {
+	for _, s := range w.used() {
+		if len(s.Caches) > 0 {
+			numbers = append(numbers, s.Shard)
+		}
+	}
+	return numbers
+}
+
+func TestOnlyAShardThatStandsOutGetsCachesWhenAllNodesAreOverrun(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		busyPercent uint8
+		some, first uint32
+		want        []uint32
+	}{
+		{100, 200, 400, nil},
+		{100, 10, 600, nil}, // The nodes serve few reads, and this is a burst.
+		{50, 200, 400, nil}, // They have yet to say that they are full.
+		{100, 200, 5000, []uint32{0}},
+		{50, 200, 1500, []uint32{0}},
+	} {
+		w := overloadedWorld(t, c.busyPercent, c.some, c.first)
+		if w.run(calmEpochs / 2); !slices.Equal(cachedShards(w), c.want) {
+			t.Errorf("%+v: the shards %v have caches", c, cachedShards(w))
+		}
+	}
+}
+
+func TestAShardThatHasCooledLosesItsCachesThoughAllNodesAreFull(t *testing.T) {
+	t.Parallel()
+	w := overloadedWorld(t, 100, 200, 5000)
+	if w.run(2); len(w.Shard(0).Caches) == 0 {
+		t.Fatal("it got no caches")
+	}
+	w.heat = func(p wire.Peer) []wire.Heat {
+		if !slices.Contains(w.Shard(0).Caches, p) {
+			return nil
+		}
+		return []wire.Heat{{ReadsPerSecond: 10, BusyPercent: 100, Overrun: true, Refusing: true}}
+	}
+	if w.run(3 * calmEpochs); len(w.Shard(0).Caches) > 0 {
+		t.Errorf("it has %d caches", len(w.Shard(0).Caches))
+	}
+}

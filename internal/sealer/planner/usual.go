@@ -1,0 +1,52 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/sealer/health"
+)
+
+// This file tells a hot shard from a registry that has too much to do. Any shard's readers overrun a full node.
+// But caches add work, and only move reads to other nodes, so they are of no use if those serve as many already.
+
+// A usualLoad is that of the median node, which a few hot shards do not change.
+type usualLoad struct {
+	reads float64 // a second, for each core
+	full  bool
+}
+
+// usualLoad goes by the newest heat too, so it sees a surge of all the readers within the epoch.
+func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
+	if len(r.lightest) == 0 || len(heat) == 0 {
+		return usual
+	}
+	served := make([]float64, len(r.hosts))
+	for _, s := range r.shards {
+		reads := max(s.reads, heat[s.Shard.Shard].Reads)
+		if len(s.Caches) == 0 {
+			served[s.Primary.Number()] += reads
+		}
+		for _, p := range s.Caches {
+			served[p.Number()] += reads / float64(len(s.Caches))
+		}
+	}
+	reads, full := make([]float64, len(r.lightest)), 0
+	for i, h := range r.lightest {
+		reads[i], full = served[h.ID.Number()]/float64(max(1, h.cores)), full+oneIf(h.taken > fullBusy)
+	}
+	slices.Sort(reads)
+	// Full nodes hold their readers back, so what they serve may be little, and comes in bursts.
+	if usual.reads, usual.full = reads[(len(reads)-1)/2], 2*full > len(reads); usual.full {
+		usual.reads = max(usual.reads, min(floodReads, float64(r.policy.MirrorReads)))
+	}
+	return usual
+}
+
+// explains reports whether a shard's overrun holders serve too few of its reads for caches to help.
+// It takes surge times the usual to be worth the time of machines that have none.
+func (u usualLoad) explains(heat health.Heat) bool {
+	if u.full {
+		return heat.OverrunReads <= surge*u.reads*heat.OverrunCores
+	}
+	return heat.OverrunReads <= u.reads*heat.OverrunCores
+}
