@@ -12,6 +12,6 @@ Test: `TestNodeLeavesItsHomeSoonAfterAPeerHasTheOffbeat`, `TestANodeKeepsUpWhile
 
 A deadline of half a beat was the other way. But no node knows whether an offbeat is due, so all would move whenever the writes paused.
 
-**Cost.** A pulse proves nothing, so a lying peer can make a node move in about one epoch of four. That wait doubles by itself, so the liar cannot delay the move from a silent home. It was not run on thousands of nodes.
+**Cost.** A pulse proves nothing, so a lying peer can make a node move in about one epoch of four. That wait doubles by itself, so the liar cannot delay the move from a silent home. A node with few writes gets pulses only every 0.5 to 1.5 s, and learns so much later. It was not run on thousands of nodes.
 
 **What is not explained.** The stalls in [the comparison with the release](../late-reads.md#stalls-in-the-last-comparison-with-the-release) had a p99 of up to 1.1 s for keys, which this cause did not reproduce. A held sync of a node's own WAL also made 0.04 to 0.5% of the reads late, in both releases.

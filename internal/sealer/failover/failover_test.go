@@ -127,6 +127,22 @@ func TestAReturningNodeGetsNoShardBackBeforeItsLastCheck(t *testing.T) {
 	}
 }
 
+func TestOnlyTheMoveOfThePrimarysOwnReplicaForcesAHandBack(t *testing.T) {
+	for _, outgoing := range []wire.Peer{0, 2} {
+		s := newScene(t)
+		s.Shard(0).Primary, s.Shard(0).Learners = 2, []wire.Peer{4}
+		s.Beat += 100
+		s.Epoch++
+		s.tracker.NoteOutgoing(map[uint32]wire.Peer{0: outgoing})
+		s.tracker.Hear(s.Node(1).CurrentBoot(), &wire.Report{
+			Boot: s.Node(1).Boot, HasHealth: true, Epoch: s.Epoch, Loads: []wire.Load{{Shard: 0}}, Pace: &wire.Pace{Behind: true},
+		})
+		if got := s.HandBacks(new(ledger.Seal), nil, 10, s.now); len(got) > 0 != (outgoing != 0) {
+			t.Errorf("with %v outgoing, a member that is behind gets %+v", outgoing, got)
+		}
+	}
+}
+
 // Such complaints can stand for long, in which an idle shard gets no cut.
 func TestComplaintsOfABypassDoNotDateALaterTrouble(t *testing.T) {
 	s := newScene(t)

@@ -64,11 +64,10 @@ func (a *Arbiter) mayTakeOver(shard *ledger.Shard, p wire.Peer) bool {
 	return steady(p) && (unfitness == 0 || unfitness < a.unfitness(shard, shard.Primary) && !slices.ContainsFunc(shard.Members, fitter))
 }
 
-// mustGo reports whether a shard's primary is unfit, or holds up a move. The learners of a preferred member
-// that is starting only stood by for it.
+// mustGo reports whether a shard's primary is unfit, or holds up the move of its own replica.
 func (a *Arbiter) mustGo(shard *ledger.Shard) bool {
 	return a.unfitness(shard, shard.Primary) > 0 || a.state.Node(shard.Primary).Standing != ledger.Active ||
-		len(shard.Learners) > 0 && !a.health.Starting(shard.Members[0])
+		len(shard.Learners) > 0 && a.health.Outgoing(shard.Shard) == shard.Primary
 }
 
 // awaitsChecks reports whether the preferred member is too early in its start to lead a shard. Readers ask the primary first,
@@ -106,24 +105,29 @@ func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *l
 	}
 	nodeBoot, holds := a.health.Holds(state, shard.Shard, preferred)
 	seq := shard.Cut.Seq
-	if i, sealing := slices.BinarySearchFunc(seal.Cuts, shard.Shard, func(c ledger.Cut, n uint32) int { return cmp.Compare(c.Shard, n) }); sealing {
+	i, outruns := slices.BinarySearchFunc(seal.Cuts, shard.Shard, func(c ledger.Cut, n uint32) int { return cmp.Compare(c.Shard, n) })
+	if outruns {
 		switch by, attested := attester(&seal.Cuts[i], preferred); {
 		case attested:
-			nodeBoot, holds, seq = by, true, seal.Cuts[i].Head.Seq
+			nodeBoot, holds, seq, outruns = by, true, seal.Cuts[i].Head.Seq, false
 		case !holds || !a.mustGo(shard):
 			return changes
 		case last.outrun < maxOutrun:
 			last.outrun++
 			a.handbacks[shard.Shard] = last
 			return changes
-		default:
-			// Its batches end with the generation, as any unsealed ones do, and are sent again.
-			seal.Cuts = slices.Delete(seal.Cuts, i, i+1)
 		}
 	}
-	h := rule.HandBack{Shard: shard.Shard, Epoch: state.Epoch, To: preferred, Holds: len(state.Node(preferred).Holds), Behind: a.health.Behind(preferred)}
-	if !holds || !a.mustGo(shard) && !a.rule.AllowHandBack(h, now) {
+	h := rule.HandBack{
+		Shard: shard.Shard, Epoch: state.Epoch, To: preferred, Holds: len(state.Node(preferred).Holds),
+		Behind: a.health.Behind(preferred), Pressing: a.mustGo(shard),
+	}
+	if !holds || !a.rule.AllowHandBack(h, now) {
 		return changes
+	}
+	if outruns {
+		// Its batches end with the generation, as any unsealed ones do, and are sent again.
+		seal.Cuts = slices.Delete(seal.Cuts, i, i+1)
 	}
 	next := handback{to: preferred, epoch: state.Epoch, gap: minHandbackGap}
 	if state.BeatsSince(last.epoch) < 2*last.gap+minHandbackGap {

@@ -76,6 +76,7 @@ type Tracker struct {
 	nodes     []node                    // by number
 	repairs   []wire.Repair             // by shard number; replaced and never changed
 	obstacles map[wire.Peer]wire.Repair // the same
+	outgoing  map[uint32]wire.Peer      // the same
 	pinnedBy  map[uint64]uint64         // for each pin, an epoch from which on the notices list it
 }
 
@@ -322,6 +323,20 @@ func (t *Tracker) NoteRepairs(repairs []wire.Repair, obstacles map[wire.Peer]wir
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.repairs, t.obstacles = repairs, obstacles
+}
+
+// NoteOutgoing takes the primaries whose own replicas are being moved, by shard number.
+func (t *Tracker) NoteOutgoing(primaries map[uint32]wire.Peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.outgoing = primaries
+}
+
+// Outgoing returns the primary whose replica of a shard was being moved at the last plan, or zero.
+func (t *Tracker) Outgoing(shard uint32) wire.Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.outgoing[shard]
 }
 
 // Shards returns the health and load of each shard in use, by ascending number.

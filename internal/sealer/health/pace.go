@@ -18,10 +18,9 @@ const (
 	// for over busyFactor times as long as the median one.
 	minBusyPercent = 65
 	busyFactor     = 1.25
-	// Near the peak all are busy, and a slow one shows only by falling behind. That counts
-	// if at most one node in behindPart has, or under a third while the median one is not busy,
-	// since the others must have room for its work.
-	behindPart = 8
+	// Near the peak all are busy, and a slow one shows only by falling behind. That counts if at most one node
+	// in behindPart has. Of more, it counts for as many as the others can relieve before they are busy for fullPercent.
+	behindPart, fullPercent = 8, 85
 	// A disk is slow if its wait passes wire.SlowLogWait, and waitFactor times the median.
 	waitFactor = 4
 	// Below minComparedPercent a node's time goes mostly to fixed costs, and says little of its speed.
@@ -58,10 +57,11 @@ func median[T uint8 | time.Duration | float64](values []T) (middle T) {
 // Nodes returns the pace of each node that is up, and is a member of some shard or has closed
 // ports, by ascending number. It also returns the median of the members' BusyPercents.
 func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy uint8) {
-	work := make([]float64, len(s.Nodes))
+	work, leads := make([]float64, len(s.Nodes)), make([]float64, len(s.Nodes))
 	for _, shard := range s.Shards {
 		if shard != nil {
 			work[shard.Primary.Number()] += LeadCost
+			leads[shard.Primary.Number()]++
 			for _, p := range shard.Members {
 				work[p.Number()]++
 			}
@@ -71,7 +71,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	var busy []uint8
 	var waits []time.Duration
 	var costs []float64
-	behind := 0
+	behind, roomPercent := 0, 0.0
 	for i, record := range s.Nodes {
 		if record == nil {
 			continue
@@ -84,20 +84,26 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 			}
 			if pace.Behind {
 				behind++
+			} else {
+				roomPercent += max(0, fullPercent-float64(pace.BusyPercent))
 			}
 			busy, waits, costs = append(busy, pace.BusyPercent), append(waits, pace.LogWait), append(costs, float64(pace.BusyPercent)/work[i])
 		}
 	}
 	medianBusy = median(busy)
 	medianWait, medianCost := median(waits), median(costs)
-	othersHaveRoom := behind*behindPart <= len(busy) || behind*3 < len(busy) && medianBusy <= minBusyPercent
 	t.mu.Lock()
 	obstacles := t.obstacles
 	t.mu.Unlock()
 	for i := range nodes {
 		n := &nodes[i]
 		n.Obstacle = obstacles[n.Node]
-		n.Behind = n.Behind && othersHaveRoom && !helping[n.Node.Number()]
+		if n.Behind && behind*behindPart > len(busy) {
+			needPercent := leads[n.Node.Number()] * LeadCost * medianCost
+			if n.Behind = needPercent < roomPercent; n.Behind {
+				roomPercent -= needPercent
+			}
+		}
 		n.SlowProcessor = n.Behind || n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
 		if medianBusy >= minComparedPercent && work[n.Node.Number()] > 0 {
@@ -108,7 +114,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 }
 
 // helpers says, by number, which nodes send copies to a peer that recovers, or lead many of its shards. That passes soon,
-// and relieving one of them would only put both loads on the next. A peer that only has checks to make is no such
+// so being busy does not make them slow. Being behind does, since writes are late meanwhile. A peer that only has checks to make is no such
 // load. After a power cut nearly every node has one, and the slow would keep their shards until the last check had ended.
 func (t *Tracker) helpers(s *ledger.State) []bool {
 	recovering, copying, helping := make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))

@@ -166,24 +166,34 @@ func (r *round) mayRelieve(s *shard, to *host) bool {
 	return p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
 }
 
-// relieveSlowNodes is spreadPrimaries for the nodes with a handicap. It moves far more
-// in one epoch, and does not wait for shards to be whole, which theirs seldom are.
+// relieveSlowNodes is spreadPrimaries for the nodes with a handicap. It moves far more in one epoch, and
+// does not wait for shards to be whole or for their copies to end: a fault is when nodes most need it.
 func (r *round) relieveSlowNodes() {
 	taken := map[*host]uint64{}
 	for s := range inTurn(r, r.shards) {
-		from := r.host(s.Members[0])
-		if r.paces[from.ID.Number()].handicap == 0 || s.changing || s.moving {
+		borrowed := r.borrowedBySpared(s)
+		if r.paces[s.Members[0].Number()].handicap == 0 && !borrowed || s.changing {
 			continue
 		}
 		if r.full() {
 			return
 		}
-		to := r.leastLeading(s.Members[1:], func(h *host) bool { return h.usable && r.health.Serves(h.ID, s.Shard.Shard) })
-		if to != nil && taken[to] < reliefSlots*uint64(max(1, to.cores)) && r.evensLeads(s, to) {
+		to := r.leastLeading(s.Members[1:], func(h *host) bool {
+			return h.usable && s.successors[h.ID] == 0 && r.health.Serves(h.ID, s.Shard.Shard) && (r.paces[s.Members[0].Number()].unreachable || !r.health.Behind(h.ID))
+		})
+		if to == nil || taken[to] >= reliefSlots*uint64(max(1, to.cores)) {
+			continue
+		}
+		if borrowed && to.ID != s.Primary && to.leads <= r.meanWeight/placement.Replicas*(1+restingGain) || r.evensLeads(s, to) {
 			taken[to] += s.slots
 			r.prefer(s, to)
 		}
 	}
+}
+
+// borrowedBySpared reports whether a node that is to lead nothing leads s, in place of a preferred member that is down.
+func (r *round) borrowedBySpared(s *shard) bool {
+	return s.Primary != 0 && !r.host(s.Members[0]).up && s.Primary != s.Members[0] && r.beat < r.paces[s.Primary.Number()].forgiveFrom
 }
 
 // relieveLaggards moves the replicas that a lagging node has lost to other nodes. Its burden rises by as much,

@@ -246,6 +246,17 @@ func (r *round) unseat(s *shard, seated ...wire.Peer) {
 	}
 }
 
+// noteOutgoing tells the failover which primaries hold up a move. A learner for any other member is no reason to hurry.
+func (r *round) noteOutgoing() {
+	primaries := map[uint32]wire.Peer{}
+	for _, s := range r.shards {
+		if s.successors[s.Primary] != 0 {
+			primaries[s.Shard.Shard] = s.Primary
+		}
+	}
+	r.health.NoteOutgoing(primaries)
+}
+
 // busy reports whether h has no room to send or take a copy of s.
 func (r *round) busy(h *host, s *shard) bool {
 	if s.lastCopy {

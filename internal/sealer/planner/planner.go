@@ -93,6 +93,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 		r.reviewPeerSlack()
 		r.spreadPrimaries()
 	}
+	r.noteOutgoing()
 	return r.changes
 }
 

@@ -10,7 +10,7 @@ import (
 // those that it leads. Taking all at once would make it late again.
 const returnPart = 12
 
-// A HandBack would return a shard to its preferred member, from a primary that does its work.
+// A HandBack would return a shard to its preferred member.
 type HandBack struct {
 	Shard uint32
 	Epoch uint64
@@ -18,6 +18,8 @@ type HandBack struct {
 	// Holds is how many shards To holds, and Behind says that it is late with their work.
 	Holds  int
 	Behind bool
+	// Pressing says that the primary must go. Only the ration then holds the change back.
+	Pressing bool
 }
 
 // returns counts the shards that each node gets back after one epoch.
@@ -28,16 +30,12 @@ type returns struct {
 
 // AllowHandBack reports whether h may be made now, and if so takes it as made.
 func (r *Rule) AllowHandBack(h HandBack, now time.Duration) bool {
-	last := r.recall(h.Shard)
-	if !last.rested(now) || r.budget.left(0, now) < 0 || r.trials.crowded() {
+	if !h.Pressing && (h.Behind || !r.recall(h.Shard).rested(now) || r.budget.left(0, now) < 0 || r.trials.crowded()) {
 		return false
-	}
-	if last.movedFrom != h.To || now-last.movedAt > r.memory() {
-		return true
 	}
 	if r.returns.epoch != h.Epoch || r.returns.to == nil {
 		r.returns = returns{h.Epoch, map[wire.Peer]int{}}
 	}
 	r.returns.to[h.To]++
-	return !h.Behind && r.returns.to[h.To] <= h.Holds/returnPart+1
+	return r.returns.to[h.To] <= h.Holds/returnPart+1
 }

@@ -88,6 +88,38 @@ func TestAShardsPauseGrows(t *testing.T) {
 	}
 }
 
+func TestEveryHandBackIsRationed(t *testing.T) {
+	for name, test := range map[string]struct {
+		gone, restarted, behind, pressing bool
+		want                              int
+	}{
+		"it was slow":                       {want: 9},
+		"it was gone":                       {gone: true, want: 9},
+		"it has restarted":                  {restarted: true, want: 9},
+		"it was gone, and is behind":        {gone: true, behind: true},
+		"it is behind, and another must go": {gone: true, behind: true, pressing: true, want: 9},
+	} {
+		r := ruleOf(246)
+		for shard := range uint32(33) {
+			r.Decide(&Case{Shard: shard, Generation: 1, Primary: 1, Gone: test.gone, Unheard: true, Able: []Member{{Node: 2}}}, start)
+		}
+		if test.restarted {
+			r.Hear(1, 2)
+		}
+		for epoch := range uint64(2) {
+			got := 0
+			for shard := range uint32(33) {
+				if r.AllowHandBack(HandBack{Shard: shard, Epoch: epoch, To: 1, Holds: 100, Behind: test.behind, Pressing: test.pressing}, start+time.Minute) {
+					got++
+				}
+			}
+			if got != test.want {
+				t.Errorf("%s: it gets %d of 33 shards with one seal, want %d", name, got, test.want)
+			}
+		}
+	}
+}
+
 func TestAPrimaryCannotBeLateForEver(t *testing.T) {
 	r, c := ruleOf(3), Case{Generation: 1, Primary: 1, Late: true, Able: []Member{{Node: 1}, {Node: 2, Strained: true}}}
 	first := r.Decide(&c, start)
