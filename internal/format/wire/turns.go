@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"encoding/binary"
-
-	"github.com/shardroot/shardroot/internal/format/codec"
-)
+import "github.com/shardroot/shardroot/internal/format/codec"
 
 // This file holds how primaries and the leading sealer agree on which transactions to offer next (T10).
 // Only time depends on it.
@@ -89,19 +85,11 @@ type Turns struct {
 	Unchecked []uint32
 	// TimeFor is how much work the node's round had time for, going by when its offers came.
 	TimeFor uint32
-	// Shed is what the leader has no time for. It outlasts the next seal.
+	// Sheds are what the leader has no time for. They outlast the next seal.
+	Sheds Sheds
+	// Shed holds for all senders if there are no Sheds, and for a node that does not know of those.
 	Shed Shed
 }
-
-// A Shed is a share of all transactions, in parts of ShedParts, that is refused (T11). It goes by
-// their fingerprints, so all shards refuse the same ones, and the others stay whole.
-type Shed uint16
-
-// ShedParts is what a Shed of everything would be.
-const ShedParts = 1 << 16
-
-// Has reports whether a transaction is among them.
-func (s Shed) Has(f Fingerprint) bool { return Shed(binary.BigEndian.Uint16(f[len(f)-2:])) < s }
 
 // A ForNode goes from the leading sealer to one node, by way of that node's home.
 type ForNode interface {
@@ -120,7 +108,7 @@ func (t *Turns) Walk(c *codec.C) {
 	walkFingerprints(c, &t.Queued)
 	walkFingerprints(c, &t.Incomplete)
 	c.Bool(&t.Crowded)
-	codec.Each(c, &t.Unchecked, codec.Uint[uint32])
+	walkShardsAndSheds(c, &t.Unchecked, &t.Sheds)
 	codec.Uint(c, &t.TimeFor)
 	codec.Uint(c, &t.Shed)
 }

@@ -16,6 +16,9 @@ func fill(v reflect.Value) {
 	} else if set, ok := v.Addr().Interface().(*EpochSet); ok {
 		*set = EpochSet{{1, 2}, {3, 4}}
 		return
+	} else if sheds, ok := v.Addr().Interface().(*Sheds); ok {
+		*sheds = Sheds{{Queue: 0, Share: 2}, {Queue: Queues - 1, Share: ShedParts - 1, Salt: SaltLimit - 1}}
+		return
 	} else if op, ok := v.Addr().Interface().(*Op); ok {
 		defer func() { op.Withheld = nil }() // It has that or a value.
 	}

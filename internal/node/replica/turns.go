@@ -31,12 +31,21 @@ const incompleteEpochs = 2
 type Turns struct {
 	Of   map[wire.Fingerprint]Turn
 	Full bool // the Called ones leave no room, here or at many other nodes
-	Shed wire.Shed
+	// Sheds and Shed are as in wire.Turns.
+	Sheds wire.Sheds
+	Shed  wire.Shed
 }
 
 // Sheds reports whether a part is to be refused, since the leading sealer has too many (T11). An appeal that was passed on never is.
 func (r *Replica) Sheds(p *Part) bool {
-	return p.PassedBy == 0 && r.parts.turns.Shed.Has(p.Txn.Fingerprint())
+	switch turns := &r.parts.turns; {
+	case p.PassedBy != 0:
+		return false
+	case turns.Sheds == nil:
+		return turns.Shed.Has(p.Txn.Fingerprint())
+	default:
+		return turns.Sheds.Has(Senders{}.Of(p.Txn), p.Txn.Fingerprint())
+	}
 }
 
 // SetTurns replaces the last turns, and refuses the waiting parts that they shed. They must not be changed.

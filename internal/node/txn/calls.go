@@ -67,7 +67,7 @@ func (f *Flow) renewCalls() {
 	if f.calls.Shed == 0 && f.calls.Epoch < f.session.Epoch() || f.calls.Epoch+shedEpochs < f.session.Epoch() {
 		f.calls = wire.Turns{}
 	} else if f.calls.Epoch < f.session.Epoch() {
-		f.calls = wire.Turns{Epoch: f.calls.Epoch, Shed: f.calls.Shed}
+		f.calls = wire.Turns{Epoch: f.calls.Epoch, Sheds: f.calls.Sheds, Shed: f.calls.Shed}
 	}
 	f.passCalls()
 }
@@ -90,7 +90,7 @@ func (f *Flow) passCalls() {
 	}
 	f.budget.Reserve(called, queued)
 	for _, s := range f.shards.All() {
-		s.SetTurns(replica.Turns{Of: of, Full: called >= room || m.Crowded, Shed: m.Shed})
+		s.SetTurns(replica.Turns{Of: of, Full: called >= room || m.Crowded, Sheds: m.Sheds, Shed: m.Shed})
 		f.Count(s)
 	}
 }

@@ -27,7 +27,7 @@ type turns struct {
 	incomplete map[wire.Fingerprint]bool // as the last round ended
 	// tooManyDropped says that the last seal had no time to subtract its dropped offers.
 	tooManyDropped bool
-	shed           wire.Shed
+	shedding
 }
 
 type backlog struct {
@@ -67,10 +67,10 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 	if b.backlogs == nil {
 		b.backlogs = map[wire.Peer]*backlog{}
 	}
-	own := &backlog{Backlog: *m, heardAt: now}
+	own, sheds := &backlog{Backlog: *m, heardAt: now}, b.shedsOf(from)
 	own.Parts = slices.DeleteFunc(slices.Clone(m.Parts), func(p wire.WaitingPart) bool {
 		shard := s.Shard(p.Shard)
-		return shard == nil || shard.Primary != from || b.shed.Has(p.Fingerprint) ||
+		return shard == nil || shard.Primary != from || sheds.Has(p.Sender, p.Fingerprint) ||
 			b.last.took(p.Fingerprint) // The node may have yet to apply that seal.
 	})
 	if before := b.backlogs[from]; before != nil && before.SitsOut(b.last.epoch) && m.SitsOut(b.last.epoch) {
@@ -104,7 +104,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 	b.last.strides = map[wire.Peer]uint64{}
 	for node, own := range b.backlogs {
 		own.offered, own.timely = 0, 0
-		satOut := own.SitsOut(seal.Epoch)
+		satOut, sheds := own.SitsOut(seal.Epoch), b.shedsOf(node)
 		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
 			if p.InRound && !satOut {
 				own.offered += int(p.Work)
@@ -112,7 +112,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 			if p.InRound && !satOut && b.last.timely[p.Shard] {
 				own.timely += int(p.Work)
 			}
-			return b.shed.Has(p.Fingerprint) || b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
+			return sheds.Has(p.Sender, p.Fingerprint) || b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
 		if own.Stride > 1 {
 			b.last.strides[node] = uint64(own.Stride)
@@ -170,7 +170,9 @@ func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call,
 			delete(b.backlogs, node)
 		}
 		timeFor, room := own.measure(b.last.readyAt[node], dueAt)
-		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor), Shed: b.shed}, own, room}
+		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, own, room}
+		call.Sheds = b.shedsOf(node)
+		call.Shed = largest(call.Sheds)
 		calls = append(calls, call)
 		for i := range own.Parts {
 			p := &own.Parts[i]

@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -73,7 +74,11 @@ func (p *Proposer) choose(seal *ledger.Seal) {
 
 // callTurns follows the proposal of a seal that was due at dueAt, so a node has its turns before the notice (T10).
 func (p *Proposer) callTurns(seal *ledger.Seal, dueAt time.Duration) {
-	p.offers.Limit(p.env.Cores(), min(len(p.ledger.Nodes), len(p.ledger.Shards)))
+	p.offers.Limit(p.env.Cores(), min(len(p.ledger.Nodes), len(p.ledger.Shards)), func() uint32 {
+		var salt [4]byte
+		_, _ = p.env.Rand().Read(salt[:]) // It never fails.
+		return binary.LittleEndian.Uint32(salt[:])
+	})
 	for _, call := range p.offers.Calls(seal, dueAt) {
 		p.config.SendToNode(call.Home, &call.Turns)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // shedHalf has the leader's turns say so, since it would take tens of thousands of parts to make it.
@@ -56,6 +57,26 @@ func TestT11AllShardsRefuseTheSameTransactions(t *testing.T) {
 	for _, x := range s.sendOnce(20) {
 		if x.answer.Outcome != wire.Sealed {
 			t.Errorf("%v came afterwards, and got %+v", x, x.answers)
+		}
+	}
+}
+
+func TestT11OnlyTheNamedQueuesAreRefused(t *testing.T) {
+	s := newStorm(t)
+	queue := wire.QueueOf(replica.Senders{}.Of(&s.next().Txn))
+	for _, named := range []wire.Queue{(queue + 1) % wire.Queues, queue} {
+		sheds := wire.Sheds{{Queue: named, Share: wire.ShedParts / 2, Salt: 7}}
+		s.onSend = func(_, _ wire.Peer, m wire.Message) {
+			if turns, ok := m.(*wire.Turns); ok {
+				turns.Sheds, turns.Shed = sheds, wire.ShedParts/2
+			}
+		}
+		s.justAfterASeal()
+		s.sendOnce(20)
+		for _, x := range s.sendOnce(40) {
+			if shed := sheds.Has(uint64(queue), x.Fingerprint()); shed != slices.ContainsFunc(x.answers, isOverloaded) || !shed && x.answer.Outcome != wire.Sealed {
+				t.Errorf("with queue %d shed, %v of queue %d got %+v", named, x, queue, x.answers)
+			}
 		}
 	}
 }
