@@ -21,7 +21,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [A recovery from the bucket loses as much as the archive was behind](bugs/lagging-archive-widens-the-loss.md)
-- [Two-core sealers take under half of 10,000 transactions a second, and refuse light publishers too](bugs/leader-sheds-transactions.md)
+- [Two-core sealers take under half of 10,000 transactions a second](bugs/leader-sheds-transactions.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
@@ -72,7 +72,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (791)
+## Bugs: fixed (794)
 
 ### Lost data
 
@@ -597,6 +597,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Through the shipped front, one node that is cut off fails reads of sealed epochs as not sealed yet](bugs/front-fails-reads-beside-a-cut-off-node.md)
 - [In a network split, a publisher behind a front fails writes to healthy shards](bugs/front-passes-a-cut-off-nodes-map.md)
 - [A start on a full disk could take bytes for durable that were only in the file cache](bugs/full-disk-leaves-replay-undurable.md)
+- [Full machines keep their primaries during a fault, while others have time](bugs/full-machines-get-no-relief-in-a-fault.md)
 - [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)
 - [A full node seemed to have unlimited room after a silence](bugs/full-node-looks-roomy.md)
 - [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
@@ -767,6 +768,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A machine that returned from its first folder ran its retired sealer for ever, and was never ready](bugs/retired-sealer-returns-for-ever.md)
 - [A retired sealer ran on if the sealers that it knew had all moved or gone](bugs/retired-sealer-whose-peers-moved.md)
 - [With every sealer down, a client could not read from nodes that had restarted since its last read](bugs/returning-client-needs-a-sealer.md)
+- [A machine that was gone gets all its shards back with one seal](bugs/returning-machine-gets-all-its-shards.md)
 - [A shard that returns to a restarted node counts as damage to its disk](bugs/returning-shard-counts-as-damage.md)
 - [`revoke --file` revoked only the first certificate of a bundle, and reported success](bugs/revoke-takes-first-of-a-bundle.md)
 - [A revoked publisher was told "forbidden: NAME may write any key"](bugs/revoked-publisher-is-told-its-rights.md)
@@ -787,6 +789,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One `remove` after another takes all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-in-a-row.md)
 - [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [An overloaded node shared its room among connections, so a publisher with eight got eight shares](bugs/shares-go-by-connection.md)
+- [Transactions on few nodes are never shed, and a light publisher pays for a heavy one](bugs/shedding-is-unfair.md)
 - [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)
 - [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
 - [A server that adds to Accept-Encoding refused every signature](bugs/signed-encoding-locks-out-google.md)
@@ -991,6 +994,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Seeing trouble](observability.md)
 - [One account of memory](one-account.md)
 - [One commitment for all of a shard's offers](one-commitment.md)
+- [Toward one measured delay for each node](one-delay.md)
 - [Running only one format](one-format.md)
 - [A hot shard's mirrors come in one wave](one-wave.md)
 - [One way in for a proof](one-way-in-for-a-proof.md)
@@ -1045,6 +1049,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [What a search by time can promise](searching-by-time.md)
 - [The six-core peak against b9282241, a second time](second-comparison.md)
 - [Setting the store aside](setting-aside.md)
+- [Whose transactions are shed](shedding.md)
 - [Signed writes](signed-writes.md)
 - [Simulating the cluster](simulation.md)
 - [When a hold is worth ending](size-of-the-hold.md)

@@ -73,5 +73,6 @@ The means differ by -3% and +1%, which is less than the runs of one program do. 
 
 ## What is not charged
 
-These are measured, so the claims give way to them, but nothing asks first: the queues to peers, the replies of a copy, the signers' cache, and a sealer's log, backlog and past epochs. Each has a bound of its own.
+These are measured, so the claims give way to them, but nothing asks first: the queues to peers, the replies of a copy, and the signers' cache. Each has a bound of its own.
+A sealer's log, backlogs and past epochs [are charged](bugs/overload-passes-the-least-budget.md#the-fix-for-sealers), but only the last give way.
 The store's cache still has its own budget, which each measurement sets.

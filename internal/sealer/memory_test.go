@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/lookups"
 	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
@@ -26,7 +27,7 @@ func TestKnownPastEpochsFitTheLeastBudget(t *testing.T) {
 	shards := slices.Repeat([]*ledger.Shard{{}}, 8192)
 	s := Sealer{ledger: &ledger.Ledger{State: ledger.State{Shards: shards}}}
 	config := Config{MemoryBytes: s.NeededBytes()}
-	pastBytes := int64(config.historyEpochs(shards) * len(shards) * (pastNumberBytes + pastRecordBytes))
+	pastBytes := lookups.LeastCached * epochBytes(shards)
 	var shown error
 	if all := workingBytes(shards) + pastBytes; all > config.MemoryBytes {
 		shown = fmt.Errorf("it starts with %d MiB, and by its own count takes %d", config.MemoryBytes>>20, all>>20)

@@ -35,6 +35,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sealer/view"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	MaxConnections int
 	// MemoryBytes, unless zero, is what its state, queues and caches may take together.
 	MemoryBytes int64
+	// Account, unless nil, is charged for its past epochs, its log and its backlogs. The past epochs give way when it is short.
+	Account *memory.Account
 	// Planner, if set, decides splits and moves.
 	Planner Planner
 	// KeyShare, if set, says what the process lacks of its share of the opening key.
@@ -107,9 +110,11 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	if err := s.openLog(env, key, fs, dir); err != nil {
 		return nil, errors.Join(err, s.chronicler.Close())
 	}
+	s.claims = openClaims(s.Account)
 	s.lookups = lookups.New(env, lookups.Config{
 		Self: s.Self, Scaling: s.Settings.Scaling, Signer: s.signer, Roots: s.chronicler.Roots(), Tables: s.chronicler.Tables(),
 		Health: s.health, Revocations: s.amendments.Revocations(), CacheEpochs: s.historyEpochs,
+		EpochBytes: epochBytes, Memory: s.claims.past,
 	})
 	s.proposer.Attach(s.log)
 	s.followSeats()

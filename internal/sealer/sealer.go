@@ -52,6 +52,7 @@ type Sealer struct {
 	others []wire.Peer // it grows with the seats, on the loop
 	health *health.Tracker
 	clock  *clock.Clock
+	claims claims
 
 	// Who the sealers and the keepers are.
 	amendments *amendments.Follower
@@ -201,6 +202,7 @@ func (s *Sealer) Tick() {
 	s.watchSealers()
 	s.broadcast(s.home.Watch())
 	s.publishWait()
+	s.chargeMemory()
 	if !s.current {
 		s.doSeats(0, s.amendments.RecallKey())
 		return

@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -193,6 +194,7 @@ type process struct {
 	successor      *ledger.State
 	seats          *seating.Record  // outlasts a boot, as in a folder
 	knowsSuccessor bool             // some boot has told its transport of a change of seats
+	account        *memory.Account  // may be nil
 	faults         errorfs.Injector // if set, sees each call to the disk
 }
 
@@ -207,7 +209,7 @@ func (w *world) addSealer(id wire.Peer) *process {
 			config.Settings.RegistryKey, config.Settings.Sealers = p.successor.RegistryKey, p.successor.Sealers
 			config.Signer = successorKey(id)
 		}
-		config.Lost, config.Planner = p.lost, w.planner
+		config.Lost, config.Planner, config.Account = p.lost, w.planner, p.account
 		if p.seats == nil {
 			if p.seats, err = seating.New(&config.Settings); err != nil {
 				return nil, err

@@ -56,10 +56,20 @@ No sealer passed its budget in any of these runs, before or after. Nothing was c
 
 **Cost.** A node with between 3,400 and 5,600 replicas for each 256 MiB now refuses puts, and names the budget that it needs. With 4,915 it had refused a sixth of 500 writes a second as overloaded, and passed its budget without being starved.
 
+## The fix for sealers
+
+| Cause | Fix | Test |
+|---|---|---|
+| Four past epochs stayed whatever the budget, which is 48 MiB at 8,192 shards. Up to 1,024 sketches of 120 KiB counted for nothing | Both are charged, and give way at the next tick when the account is short. Two epochs stay | `TestPastEpochsGiveWayWhenTheProcessIsShort` |
+| The log and the backlogs showed only after a collection | They are charged at each tick. They do not give way, since a sealer that dropped them would stall | `TestASealerIsChargedAndGivesWayWhileNothingIsSealed` |
+| In every process, a measurement took all that the claims held as counted, though it came from a collection that may have been earlier. A claim took all of 100 MiB twice | What the claims have gained since the last measurement comes out of the room | `TestACollectionForgivesNothingThatItMayNotHaveSeen` |
+
+**Cost.** A sealer that is short of memory reads more past epochs from its disk. While the claims grow, their gain may count twice until the next collection. That never makes a process short.
+
 ## What stays open
 
-Sealers of 256 MiB were seen at 270 to 282, and nothing that explains it has been changed. One cause shows by counting: a sealer of 8,192 shards starts with 160 MiB for its live data, and keeps 48 MiB of past epochs beyond that.
-Its log and its backlog are not charged to the account either. For nodes the fix is in part a refusal, and their fullest under faults was within 4% of the budget.
+Sealers of 256 MiB were seen at 270 to 282, and that has not been repeated with and without this fix. In one run with it, of 8,192 shards under writes and reads of old epochs on three crowded cores, they peaked at 232 MiB.
+By counting, a sealer of 8,192 shards still starts with 160 MiB for its live data, and keeps 24 MiB of past epochs beyond that. For nodes the fix is in part a refusal, and their fullest under faults was within 4% of the budget.
 
 `TestThousandsOfReplicasKeepToTheBudget` has the first test's load, and fails if any process passes its budget. It takes eight minutes, and runs only with `-least-budget`.
 In one run on two cores, with eight nodes, every process peaked at 230 to 232 MiB of 256. With five, which refuse puts, nodes reached 233 and sealers 208. That load has no faults.

@@ -131,7 +131,7 @@ func (p *process) governMemory(ctx context.Context, n role, grown signal) {
 		bestBytes := max(heapBytes/garbageShare, limitBytes/wholeGarbageShare, minGarbageBytes)
 		leastBytes := max(heapBytes/minGarbageShare, minGarbageBytes)
 		roomBytes := heapBytes - leastBytes - held + n.Squeeze(held+bestBytes-heapBytes, bestBytes-leastBytes)
-		p.claims.account.Settle(roomBytes)
+		p.claims.account.Collected(roomBytes)
 		short := roomBytes < 0
 		if short {
 			retry = time.After(shortRetry) // It takes few writes, so it may make little garbage.

@@ -24,6 +24,8 @@ type disk struct {
 	rereading bool
 	rereadAt  time.Duration
 	durable   uint64 // the last index that was written
+
+	compactedBytes int // of the stretch that only Raft still has
 }
 
 // adopt starts from what was read, which has every entry that the state does.
@@ -86,8 +88,16 @@ func (r *Replica) Compact(index uint64, snapshot []byte) {
 			check(g.memory.Compact(previous))
 		}
 	}
+	before := r.log.EntryBytes()
 	r.log.Compact(index, snapshot)
+	r.disk.compactedBytes = before - r.log.EntryBytes()
 	r.advance()
+}
+
+// HeldBytes returns about the memory of the snapshot and of both stretches of entries.
+func (r *Replica) HeldBytes() int64 {
+	_, snapshot := r.log.Snapshot()
+	return int64(len(snapshot) + r.log.EntryBytes() + r.disk.compactedBytes)
 }
 
 // flush starts one write of all that waits, and reports whether it has answered Raft without one.

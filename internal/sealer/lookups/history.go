@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/view"
 	"github.com/shardroot/shardroot/internal/sys/assert"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -20,16 +21,21 @@ import (
 // MaxCached is the most epochs that the cache may hold.
 const MaxCached = 512
 
+// LeastCached is how many never give way: the newest epoch, and one that was loaded.
+const LeastCached = 2
+
 // A pastEpoch is a cached view with its signed root.
 type pastEpoch struct {
 	number uint64
 	*view.View
 	signedRoot []byte
+	bytes      int64
 }
 
 type history struct {
 	// tail covers the newest hashes of the root log until the chronicle has them.
-	tail *rootlog.Tail
+	tail   *rootlog.Tail
+	memory *memory.Claim
 
 	mu       sync.Mutex
 	epochs   []*pastEpoch // the most recently used comes last
@@ -75,13 +81,44 @@ func (h *history) put(e *pastEpoch, mostEpochs int) {
 		h.epochs = slices.Delete(h.epochs, 0, 1)
 	}
 	h.epochs = append(h.epochs, e)
+	h.trim()
+}
+
+// trim charges what is held, and lets go of what there is no memory for. An epoch takes as much as
+// a hundred sketches, so those go last. The caller holds mu.
+func (h *history) trim() {
+	var heldBytes int64
+	for _, e := range h.epochs {
+		heldBytes += e.bytes
+	}
+	for _, k := range h.sketches {
+		heldBytes += k.bytes()
+	}
+	h.memory.Set(heldBytes)
+	limitBytes := h.memory.Limit()
+	for heldBytes > limitBytes && len(h.epochs) > LeastCached {
+		heldBytes, h.epochs = heldBytes-h.epochs[0].bytes, slices.Delete(h.epochs, 0, 1)
+	}
+	for heldBytes > limitBytes && len(h.sketches) > 0 {
+		heldBytes, h.sketches = heldBytes-h.sketches[0].bytes(), slices.Delete(h.sketches, 0, 1)
+	}
+	h.memory.Set(heldBytes)
+}
+
+// Trim has the past epochs give way, if the process is short of memory.
+func (s *Service) Trim() {
+	if h := &s.history; h.memory.Lack() > 0 {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.trim()
+	}
 }
 
 // Remember caches an epoch that is being shown, without its nodes' openings.
 func (s *Service) Remember(e *view.Epoch) {
 	head := &e.State.Head
 	s.history.tail.Add(&verify.SignedRoot{Header: head.Header(), Checkpoint: verify.Checkpoint{Size: head.Epoch + 1}, Inclusion: head.Inclusion})
-	s.history.put(&pastEpoch{head.Epoch, e.WithoutOpenings(), e.SignedRoot}, s.config.CacheEpochs(e.Shards))
+	s.history.put(&pastEpoch{head.Epoch, e.WithoutOpenings(), e.SignedRoot, s.config.EpochBytes(e.Shards)}, s.config.CacheEpochs(e.Shards))
 }
 
 func (s *Service) signedRootOf(number uint64) ([]byte, error) {
@@ -119,7 +156,7 @@ func (s *Service) load(p *Present, number uint64) (*pastEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &pastEpoch{number, view.Derive(s.env, h.nearest(number, p.Shown), shards), signedRoot}
+	e := &pastEpoch{number, view.Derive(s.env, h.nearest(number, p.Shown), shards), signedRoot, s.config.EpochBytes(shards)}
 	if root := e.Top.Root(); root.Bytes() != signed.Root {
 		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", chronicle.ErrMissing, number)
 	}

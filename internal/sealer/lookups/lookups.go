@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/steps"
 	"github.com/shardroot/shardroot/internal/sealer/view"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
 // A Present is what the loop knew at one moment. It is replaced and never changed.
@@ -40,6 +41,9 @@ type Config struct {
 	Revocations *pki.Revocations
 	// CacheEpochs returns for how many past epochs of such shards there is room, up to MaxCached.
 	CacheEpochs func([]*ledger.Shard) int
+	// Memory is charged for those epochs, at EpochBytes each, and for the sketches. They give way to its limit.
+	Memory     *memory.Claim
+	EpochBytes func([]*ledger.Shard) int64
 }
 
 // A Service may be used from anywhere.
@@ -59,7 +63,7 @@ type Service struct {
 
 // New returns a Service with empty caches.
 func New(env machine.Env, config Config) *Service {
-	return &Service{env: env, config: config, history: history{tail: rootlog.NewTail(MaxCached)}}
+	return &Service{env: env, config: config, history: history{tail: rootlog.NewTail(MaxCached), memory: config.Memory}}
 }
 
 // Answer serves a request, once an epoch is shown. An error that is chronicle.ErrMissing means that another sealer may know.

@@ -2,6 +2,7 @@ package lookups_test
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -15,19 +16,27 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/lookups"
 	"github.com/shardroot/shardroot/internal/sealer/view/viewtest"
 	"github.com/shardroot/shardroot/internal/sys/machine/machinetest"
+	"github.com/shardroot/shardroot/internal/sys/memory"
 )
 
-const epochs, cached = 12, 4
+const epochs, cached, epochBytes = 12, 4, 1 << 20
 
 // serving returns a follower's Service that has shown some epochs. Its chronicle is empty.
 func serving(t *testing.T) (*lookups.Service, *lookups.Present, *machinetest.Env) {
+	return servingWithin(t, nil)
+}
+
+func servingWithin(t *testing.T, a *memory.Account) (*lookups.Service, *lookups.Present, *machinetest.Env) {
 	r, env := ledgertest.New(t), new(machinetest.Env)
 	roots, err := chronicle.OpenRoots(vfs.NewMem(), "roots", r.NewestKey)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = roots.Close() })
-	s := lookups.New(env, lookups.Config{Self: wire.Sealer(1), Roots: roots, CacheEpochs: func([]*ledger.Shard) int { return cached }})
+	s := lookups.New(env, lookups.Config{
+		Self: wire.Sealer(1), Roots: roots, CacheEpochs: func([]*ledger.Shard) int { return cached },
+		Memory: a.Open("", 0, math.MaxInt64), EpochBytes: func([]*ledger.Shard) int64 { return epochBytes },
+	})
 	p := &lookups.Present{Leader: wire.Sealer(2)}
 	for range epochs {
 		p.Shown = viewtest.Seal(t, r)
@@ -57,6 +66,22 @@ func TestAnEpochIsAnsweredFromABoundedCacheOrRefusedWithItsReason(t *testing.T) 
 		if _, err := ask(epoch); !failsWith(err, code) {
 			t.Errorf("epoch %d gives %v, want code %v", epoch, err, code)
 		}
+	}
+}
+
+func TestPastEpochsGiveWayWhenTheProcessIsShort(t *testing.T) {
+	a := memory.NewAccount(100 * epochBytes)
+	s, _, _ := servingWithin(t, a)
+	for _, step := range []struct{ roomBytes, want int64 }{{0, cached}, {-epochBytes / 2, cached - 1}, {-100 * epochBytes, 2}} {
+		a.Settle(step.roomBytes)
+		s.Trim()
+		oldest := uint64(epochs - step.want + 1)
+		if held := a.Claims()[0].Held(); held != step.want*epochBytes || s.Cached(oldest-1) != nil {
+			t.Errorf("with room for %d bytes it is charged %d, want %d epochs", step.roomBytes, held, step.want)
+		}
+	}
+	if s.Cached(epochs) == nil {
+		t.Error("the newest epoch has gone")
 	}
 }
 

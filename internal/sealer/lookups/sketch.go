@@ -23,7 +23,7 @@ const shardRest, readerStock = 200 * time.Microsecond, 10 * time.Second
 
 var errNoLoad = &wire.Failure{Code: wire.Unavailable, Detail: "this sealer is reading other past epochs from its disk; ask again shortly"}
 
-// A sketch is what stays of an epoch that was loaded: about 15 bytes for each shard number.
+// A sketch is what stays of an epoch that was loaded: about sketchNumberBytes for each shard number.
 type sketch struct {
 	number     uint64
 	signedRoot []byte
@@ -31,6 +31,10 @@ type sketch struct {
 	upperSums  commitment.UpperSums
 	index      *chronicle.Index
 }
+
+const sketchNumberBytes = 15
+
+func (k *sketch) bytes() int64 { return int64(len(k.used)) * sketchNumberBytes }
 
 func (h *history) sketchOf(number uint64) *sketch {
 	h.mu.Lock()
@@ -51,6 +55,7 @@ func (h *history) keepSketch(e *pastEpoch, index *chronicle.Index, state *ledger
 	defer h.mu.Unlock()
 	h.sketches = slices.DeleteFunc(h.sketches, func(old *sketch) bool { return old.number == e.number || !state.Provable(old.number) })
 	h.sketches = append(slices.Delete(h.sketches, 0, len(h.sketches)/maxSketches), k)
+	h.trim()
 }
 
 // answerSome answers a request that is not for all shards, from the cache, a sketch or the chronicle.

@@ -36,6 +36,9 @@ func (o *Outbox) Add(m wire.Relayed) { o.waiting.add(m, o.MemoryBytes) }
 // Waits reports whether a message has yet to be relayed.
 func (o *Outbox) Waits() bool { return o.waiting.items > 0 }
 
+// HeldBytes returns about how much its queues hold.
+func (o *Outbox) HeldBytes() int64 { return o.waiting.bytes + o.recent.bytes }
+
 // Sealed forgets the reports that have been relayed.
 func (o *Outbox) Sealed() { o.recent = queue{} }
 

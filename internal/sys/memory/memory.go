@@ -30,6 +30,8 @@ type Account struct {
 
 	mu     sync.Mutex
 	claims []*Claim
+	// collectedBytes is what the claims held at the last call of Collected.
+	collectedBytes int64
 }
 
 // NewAccount returns an Account that has sizeBytes free until it is first settled.
@@ -52,6 +54,20 @@ func (a *Account) Settle(roomBytes int64) {
 	for _, c := range claims {
 		c.admit()
 	}
+}
+
+// Collected is Settle for a figure from a collection since its last call. That may not have seen what the claims have gained
+// meanwhile, so the gain comes out of the room. It may be counted twice, and so it never makes the process short.
+func (a *Account) Collected(roomBytes int64) {
+	var heldBytes int64
+	a.mu.Lock()
+	for _, c := range a.claims {
+		heldBytes += c.Held()
+	}
+	gainedBytes := heldBytes - a.collectedBytes
+	a.collectedBytes = heldBytes
+	a.mu.Unlock()
+	a.Settle(roomBytes - max(0, min(gainedBytes, roomBytes)))
 }
 
 // FreeBytes returns how much more the claims may take together. It is negative if they must give some back.

@@ -35,6 +35,23 @@ func TestClaimsLendWhatTheyLeaveAndKeepTheirLeast(t *testing.T) {
 	want("once one has let go", 5, 8)
 }
 
+func TestACollectionForgivesNothingThatItMayNotHaveSeen(t *testing.T) {
+	a := NewAccount(0)
+	c := a.Open("", 0, 1000*mib)
+	a.Collected(100 * mib)
+	c.Add(100 * mib)
+	if a.Collected(100 * mib); c.Limit() != 100*mib {
+		t.Errorf("after a collection from before its buffers were made, it may hold %d MiB of 100", c.Limit()/mib)
+	}
+	c.Add(50 * mib)
+	if a.Collected(20 * mib); a.Lack() != 0 {
+		t.Errorf("a gain that is counted twice makes it lack %d bytes", a.Lack())
+	}
+	if a.Collected(20 * mib); c.Limit() != 170*mib {
+		t.Errorf("once a collection has seen all, it may hold %d MiB, want 170", c.Limit()/mib)
+	}
+}
+
 func TestTakersWaitInOrderAndNoneIsTooLarge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := NewAccount(0)

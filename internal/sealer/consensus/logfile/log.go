@@ -143,11 +143,15 @@ func (l *Log) Replace(m wire.LogMark, state []byte) {
 // WantsSnapshot reports whether the log has grown enough to call Compact.
 func (l *Log) WantsSnapshot() bool {
 	_, state := l.Snapshot()
-	size := 0
+	return l.EntryBytes() > max(minCompactBytes, compactFactor*len(state))
+}
+
+// EntryBytes returns the size of the entries after the snapshot.
+func (l *Log) EntryBytes() (size int) {
 	for i := 1; i < len(l.chain); i++ {
 		size += len(l.chain[i].hash) + len(l.chain[i].data)
 	}
-	return size > max(minCompactBytes, compactFactor*len(state))
+	return size
 }
 
 // Compact replaces the entries up to a kept index with the state there, unless the snapshot is as new.
