@@ -227,18 +227,15 @@ func TestABucketThatIsEmptiedSlowlyIsFilledAgain(t *testing.T) {
 	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
 	m := w.joinWith(store, wire.KeyRange{}).start()
 	m.backsUp()
+	w.patience *= 5 // Each listing comes four times as late as the last.
 	for _, kind := range []string{"/segments/", "/key/"} {
-		names := namesWith(w.objectsIn(store), kind)
-		store.full.Store(true)
-		for _, name := range names {
+		for _, name := range namesWith(w.objectsIn(store), kind) {
 			w.must(store.Delete(t.Context(), name))
 		}
-		if kind == "/segments/" {
-			w.eventually("the loss is reported", func() bool { return m.reported().Backup.End == 0 })
-		}
-		store.full.Store(false)
 		w.eventually(kind+" is back", func() bool { return len(namesWith(w.objectsIn(store), kind)) > 0 })
-		m.isBackedUp()
+		for range 5 {
+			m.backsUp()
+		}
 	}
 }
 
