@@ -72,7 +72,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (794)
+## Bugs: fixed (795)
 
 ### Lost data
 
@@ -526,6 +526,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`bench --keys` splits names at spaces](bugs/bench-splits-names-at-spaces.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
 - [When a copy of a sealer started beside the original, both exited](bugs/both-twins-of-a-sealer-exit.md)
+- [An archive went on adding to a run whose beginning a second copy of it had deleted](bugs/broken-run-hides-behind-another.md)
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
@@ -1068,6 +1069,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One rule for replacing a primary](succession.md)
 - [A successor starts with its terms](successors-terms.md)
 - [Ordinary hosts](surroundings.md)
+- [The survey, and deletions](survey-and-deletions.md)
 - [Keeping the limits on full cores](tails.md)
 - [Ten thousand nodes and more](ten-thousand-nodes.md)
 - [Curve work that waits for a reader](term-checks.md)

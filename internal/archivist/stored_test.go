@@ -313,3 +313,19 @@ func TestARemovedArchivesDueEpochsStayUntilTheyHaveBeenFollowed(t *testing.T) {
 	w.must(m.newSweeper().sweep(t.Context()))
 	w.replays(store, 4, w.epoch())
 }
+
+func TestARunThatLosesItsBeginningIsMendedThoughAnotherHasThat(t *testing.T) {
+	t.Parallel()
+	w, store := newWorld(t, readstest.Options{}), newQuickBucket()
+	m, other := w.joinWith(store, wire.KeyRange{}), w.joinWith(store, wire.KeyRange{}).start()
+	m.start().backsUp()
+	w.eventually("the first scrub, which would find the loss, has listed the run", func() bool { return m.Stats().ScrubbedBytes > 0 })
+	w.eventually("both have sent all", func() bool {
+		return m.library.Last().Run().Extent().HomeEnd > w.epoch() && other.end() > 0 && other.library.Last().Run().Extent().HomeEnd > w.epoch()
+	})
+	other.halt()
+	for _, name := range namesWith(w.objectsIn(store), m.library.Last().Run().Name()+"/segments/0000000000000000-") {
+		w.must(store.Delete(t.Context(), name))
+	}
+	m.backsUp()
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
@@ -50,13 +51,14 @@ func (a *Archive) keepSurveying(ctx context.Context) {
 			}
 			listedAt, rest = time.Now(), min(4*rest, scrubRest)
 		}
-		alarms := a.backups.alarms.Load()
+		alarms, sent := a.backups.alarms.Load(), map[objects.RunID]uint64{}
 		for _, v := range a.library.All() {
 			if v.Run().Extent().Unsent || v.BeingWritten() {
 				if err := v.Run().List(ctx); err != nil {
 					return err
 				}
 			}
+			sent[v.Run().ID()] = v.Run().Extent().HomeEnd
 		}
 		f, err := a.shelf.Survey(ctx, a.query())
 		if err != nil {
@@ -67,7 +69,9 @@ func (a *Archive) keepSurveying(ctx context.Context) {
 		if before == nil || before.whole != now.whole || before.alarms != now.alarms {
 			a.reportSoon()
 		}
-		if before != nil && (now.end < before.end || !now.whole && (before.whole || before.alarms != now.alarms)) {
+		// Another run may keep the end from falling, though one of this archive's has lost what it was sent.
+		broken := slices.ContainsFunc(f.Beyond, func(run objects.Surplus) bool { return run.Fault != nil && run.BrokenAt < sent[run.Run] })
+		if broken || before != nil && (now.end < before.end || !now.whole && (before.whole || before.alarms != now.alarms)) {
 			a.recheck()
 		}
 		if before != nil && now.end < before.end { // Whatever has taken objects may still be at it.
