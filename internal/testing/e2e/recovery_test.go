@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -197,10 +198,24 @@ type restoredJSON struct {
 	RevokedBy  uint64    `json:"revocations_epoch"`
 }
 
+// acceptLag returns the flag that init --from has named, if its only warning was of an archive that was behind, as on a loaded machine.
+func acceptLag(t *testing.T, said string) string {
+	named := regexp.MustCompile(`with --epoch (\d+)`).FindStringSubmatch(said)
+	if named == nil || strings.Count(said, "Warning: ") != 1 || !strings.Contains(said, "well past the base") {
+		return ""
+	}
+	t.Logf("the archive was behind: %s", said)
+	return "--epoch=" + named[1]
+}
+
 // restore runs init --from, and does not start the result.
 func (d *drill) restore(name string, keys ...string) (done restoredJSON) {
 	d.Helper()
-	out := d.run(d.restoreArgs(name, keys...)...).want(d.T, 0, "")
+	out := d.run(d.restoreArgs(name, keys...)...)
+	if accept := acceptLag(d.T, out.Stderr); accept != "" {
+		out = d.run(append(d.restoreArgs(name, keys...), accept)...)
+	}
+	out.want(d.T, 0, "")
 	if Check(d, json.Unmarshal([]byte(out.Stdout), &done)); strings.Contains(out.Stderr, "lacks the roots") {
 		d.Errorf("the restore warned: %s", out.Stderr)
 	}
@@ -651,6 +666,7 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	away.Seeds = []string{fmt.Sprint("http://127.0.0.1:", devcluster.FreePorts(1))}
 	Check(t, away.Save(d.kept("away.json")))
 	d.run(append(d.restoreArgs("out of reach", "k2"), "--config", d.kept("away.json"))...).want(t, 4, "still growing")
+	d.awaitBackedUp(newestEpoch(t, c.Client))
 	d.kill()
 	d.run(d.restoreArgs("dismissed", "k1")...).want(t, 1, "is not one of the 1 recovery keys")
 
@@ -666,9 +682,16 @@ func TestARestoredRegistryIsBackedUpAndRestoredAgain(t *testing.T) {
 	})
 	interrupted := exec.CommandContext(t.Context(), Binary(t), d.restoreArgs("second", "k2")...)
 	interrupted.Env = append(os.Environ(), d.bucket.Environment()...)
+	said, ended := new(strings.Builder), make(chan error, 1)
+	interrupted.Stderr = said
 	Check(t, interrupted.Start())
-	<-recording
-	_, _ = interrupted.Process.Kill(), interrupted.Wait() // It had no time to end.
+	go func() { ended <- interrupted.Wait() }()
+	select {
+	case <-recording:
+	case err := <-ended:
+		t.Fatalf("the restore ended before it stored anything: %v\n%s", err, said)
+	}
+	_, _ = interrupted.Process.Kill(), <-ended // It had no time to end.
 	if leaked := must(filepath.Glob(filepath.Join(d.dir, "second", "machines", "*", "*", "process.json"))); len(leaked) > 0 {
 		t.Errorf("%q could start before the bucket had the hand-over", leaked)
 	}

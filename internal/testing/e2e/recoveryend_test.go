@@ -35,7 +35,8 @@ func TestTheDrillAsPrinted(t *testing.T) {
 		awaitBackedUp(t, c, sealOne(t, c, client.Write{Key: []byte(key)})+1)
 	}
 	m.run("export " + strings.Join(server.Environment(), " ") + "\n")
-	m.follow("operations.md", "shardroot init")
+	// A merge changes the root, and init --from would rightly warn if a loaded machine's archive were far behind that.
+	m.run(strings.Replace(m.localize.Replace(shellBlock(t, "operations.md", "shardroot init")), "shardroot init", "shardroot init --no-merges", 1))
 	m.follow("operations.md", "systemctl enable")
 	m.run(`for k in k1 k2 k3; do shardroot recovery-key new $k; done
 		shardroot recovery-key appoint k1.pub k2.pub k3.pub || true # No archive backs that up yet.

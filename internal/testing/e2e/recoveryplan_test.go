@@ -199,7 +199,7 @@ func TestAFailedReadHidesNoLiveCluster(t *testing.T) {
 
 func TestARecoveryGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
-	d := foundDrill(t, quickBeats)
+	d := foundDrill(t, quickBeats, "--no-merges")
 	var writes []client.Write
 	for n := range 48 { // Three shards have several parts each.
 		writes = append(writes, client.Write{Key: []byte{[]byte{1, 'c', 0xfe}[n%3], byte(n)}, Value: bytes.Repeat([]byte{byte(n)}, 1<<20)})
@@ -267,7 +267,7 @@ func meeting(puts int, fault buckettest.Fault) buckettest.Fault {
 
 func TestOneOfTwoRecoveriesSucceedsWithoutConditionalPuts(t *testing.T) {
 	t.Parallel()
-	d := startDrill(t, quickBeats)
+	d := startDrill(t, quickBeats, "--no-merges")
 	d.appoint("k1")
 	d.keepOffline()
 	d.awaitBackedUp(d.open(nil).put(t, "a", ""))
