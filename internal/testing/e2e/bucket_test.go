@@ -157,7 +157,12 @@ func TestAnArchiveMovesItsBackupFromItsFolderToABucket(t *testing.T) {
 	seal(t, c.Client, 0, 100)
 	first := sealOne(t, c, client.Write{Key: []byte("first"), Value: []byte("v")})
 	awaitBackedUp(t, c, first)
-	c.Run(t, "", "archives").want(t, 0, "only on its own disk")
+	Eventually(t, func() error { // Another node's status may be a moment older.
+		if out := c.Run(t, "", "archives"); !strings.Contains(out.Stdout, "only on its own disk") {
+			return fmt.Errorf("got %+v", out)
+		}
+		return nil
+	})
 	if got, _ := runBackup(t, c, 0, "verify-export", filepath.Join(archive.DataDir, "objects")); got.Records != 101 {
 		t.Errorf("got %+v in the folder, want 101 records", got)
 	}
