@@ -72,7 +72,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (795)
+## Bugs: fixed (796)
 
 ### Lost data
 
@@ -138,6 +138,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [A pinned shard that had left a short node ended the hold, and freed nothing](bugs/moved-pinned-shard-ends-the-hold.md)
+- [A new archive deleted unexpired epochs that a removed one had left in the bucket](bugs/new-archive-deletes-a-removed-ones-past.md)
 - [If the only archive lost its keys with its disk, its past was never served again](bugs/new-archive-ignores-the-bucket.md)
 - [A sound table is deleted in place of a damaged one](bugs/new-table-is-deleted-with-a-wreck.md)
 - [With offbeats, a small hold could end though another file was what filled the disk](bugs/offbeats-end-a-hold-for-another-file.md)

@@ -8,4 +8,4 @@ Test: `TestAPurgeReachesARemovedArchiveOfSomeKeys`
 
 **Cause.** The sweep wanted every key of the registry to be in a bucket.
 
-**Fix.** Own runs and removed archives' runs now pass one test, which asks for the keys that archives back up there. By reading, a new archive also took all that had expired for purged, and deleted a removed archive's run that still had due epochs. It no longer does either.
+**Fix.** Own runs and removed archives' runs now pass one test, which asks for the keys that archives back up there.

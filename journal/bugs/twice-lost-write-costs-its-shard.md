@@ -4,7 +4,7 @@ Kind: lost data
 Found by: a developer (a model), while fixing [a wider bug](lost-object-and-index-cost-later-epochs.md)
 Test: `TestAWriteThatIsLostTwiceComesBackFromTheNextCopy`
 
-**How it shows.** An only archive loses a volume's index, and the object of one epoch that has left the nodes' window. The shards that this epoch changed are refused from there to the volume's end, and reported as a gap. No answer is wrong, and the newest records are safe.
+**How it shows.** An only archive loses a volume's index, and the object of one epoch that has left the nodes' window. The shards that this epoch changed are refused from there to the volume's end, and reported as a gap. On real processes, one object that was cut short cost its shard eleven epochs. No answer is wrong, and the newest records are safe.
 
 **Cause.** Objects have only changes, and a proof needs the digest of every page of its shard.
 
