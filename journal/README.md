@@ -72,7 +72,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (796)
+## Bugs: fixed (799)
 
 ### Lost data
 
@@ -141,6 +141,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A new archive deleted unexpired epochs that a removed one had left in the bucket](bugs/new-archive-deletes-a-removed-ones-past.md)
 - [If the only archive lost its keys with its disk, its past was never served again](bugs/new-archive-ignores-the-bucket.md)
 - [A sound table is deleted in place of a damaged one](bugs/new-table-is-deleted-with-a-wreck.md)
+- [A recovery soon after a new volume lost up to a minute of roots](bugs/new-volume-loses-the-last-roots.md)
 - [With offbeats, a small hold could end though another file was what filled the disk](bugs/offbeats-end-a-hold-for-another-file.md)
 - [The old sealers never stop if the bucket missed their last succession](bugs/old-cluster-outlives-a-missed-succession.md)
 - [A pipe from an old state, or files with one missing, left a copy short](bugs/old-state-feeds-a-new-registry.md)
@@ -239,6 +240,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
 - [After a start with unread bytes, a repair can leave a copy that goes bad when they come back](bugs/unread-rows-beyond-the-last-step.md)
 - [Beside unread steps a node does not replay the only copy of a confirmed write, and the shard stays down](bugs/unread-steps-withhold-the-wal.md)
+- [An object that the server could not read was neither stored again nor reported](bugs/unreadable-object-is-never-noticed.md)
 - [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
 - [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
@@ -494,6 +496,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A second relay could stop all witnessed reads that one relay served](bugs/two-relays-starve-each-other.md)
 - [With one machine of five dead, a restart of two others stopped roots until the operator named the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)
 - [After a full stop, three sealers wait for a successor whose `join` is unfinished, and that `join` waits for them](bugs/unfinished-join-blocks-a-full-start.md)
+- [One object that the server could not read cost a rebuilt archive the later epochs of its volume](bugs/unreadable-object-blocks-a-rebuilt-archive.md)
 - [A sealer's `join` that is finished after the upgrade makes a sealer that cannot start, and no root comes](bugs/upgrade-spoils-an-unfinished-join.md)
 - [Writes whose connections were closed for room shut the write port until they were decided](bugs/waiting-writes-shut-the-write-port.md)
 - [A watch hangs at a volume that will never open](bugs/watch-hangs-at-a-dead-volume.md)
