@@ -136,8 +136,12 @@ func stoppedForUpgrade(otherSeats []wire.Peer, connected, refused map[wire.Peer]
 			nodes, domains[cmp.Or(g.Domain, p.String())] = nodes+1, true
 		}
 	}
+	stragglers := 0
 	for p := range refused {
-		if p.IsSealer() || 2*len(refused) > nodes {
+		if !p.IsArchive() {
+			stragglers++
+		}
+		if p.IsSealer() || 2*stragglers > nodes {
 			return ErrFullStop
 		}
 	}

@@ -22,6 +22,7 @@ func TestASealerConvertsOnlyAfterAFullStop(t *testing.T) {
 		"the other sealers are silent": {[]wire.Peer{s2, s3}, peers{1: a, 2: b}, nil, false},
 		"an only sealer's machine":     {nil, peers{1: a, 2: a, 3: a, wire.Archive(1): b}, nil, false},
 		"half of the nodes":            {nil, peers{1: a, 2: b}, peers{3: a, 4: b}, false},
+		"two archives are left out":    {nil, peers{1: a, 2: b, 3: a}, peers{wire.Archive(1): a, wire.Archive(2): b}, true},
 		"one straggler":                {nil, peers{1: a, 2: b, 3: a}, peers{4: b}, true},
 	} {
 		if err := stoppedForUpgrade(c.others, c.connected, c.refused); (err == nil) != c.want {
