@@ -20,6 +20,8 @@ const (
 	archivesGap = 2 * time.Millisecond
 	// minArchivesRest is the shortest pause of KeepArchives, once it has the list.
 	minArchivesRest = time.Minute
+	// archivesFile has the list beside the map, for a node that starts while no sealer answers.
+	archivesFile = "archives"
 )
 
 type archiveList struct {
@@ -45,7 +47,8 @@ func (s *Service) fetchArchives(ask func(*Service, wire.Message) (*wire.Archives
 // KeepArchives fetches the list, so that there is one when no sealer answers. It returns when to call it again.
 func (s *Service) KeepArchives() time.Duration {
 	if s.view.Load().archived {
-		if _, err := s.fetchArchives(askPatiently[*wire.Archives]); err == nil {
+		if d, err := s.fetchArchives(askPatiently[*wire.Archives]); err == nil {
+			_ = s.writeMessage(archivesFile, d) // The next call tries again.
 			return max(minArchivesRest, time.Duration(s.nodeCount())*mapGap)
 		}
 	}
@@ -108,6 +111,19 @@ func (s *Service) archivesFor(epoch uint64) (*wire.Archives, error) {
 	return d, err
 }
 
+// storedArchives returns the list on the disk, or an empty one. It may be of any age, so it never shows that an epoch is gone.
+func (s *Service) storedArchives() *wire.Archives {
+	stored, err := readPast(s, func() (wire.Message, error) {
+		var e wire.Envelope
+		err := s.readFile(archivesFile, &e)
+		return e.Message, err
+	})
+	if d, ok := stored.(*wire.Archives); ok && err == nil {
+		return d
+	}
+	return new(wire.Archives)
+}
+
 // ArchivesWith returns where a list says to ask about key at an epoch.
 // If the epoch was still in the window then, it names those that were following.
 func ArchivesWith(d *wire.Archives, key []byte, epoch uint64) (nodes []httpwire.Node) {
@@ -148,12 +164,14 @@ func (s *Service) orArchived(err error, epoch uint64, key []byte) error {
 	}
 	d, unknown := s.archivesFor(epoch)
 	if unknown != nil {
-		return unknown
+		d = s.storedArchives()
 	}
 	if nodes := ArchivesWith(d, key, epoch); len(nodes) > 0 {
 		refusal = httpwire.Errorf(httpwire.NotHeld, "epoch %d has left the window, and only archives have it", epoch)
 		refusal.Nodes = nodes
 		return refusal
+	} else if unknown != nil {
+		return unknown
 	}
 	gone := *refusal
 	if gone.Next = LandingAfter(d, s.view.Load().windowStart, key, epoch); len(d.All) > 0 {

@@ -73,3 +73,21 @@ func TestReadersOfThePastAreSentToTheArchivesThatHaveIt(t *testing.T) {
 		t.Errorf("got %+v, want the end of the gap", refusal.Next)
 	}
 }
+
+func TestANodeThatStartsWithoutSealersStillNamesTheArchives(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Window: 3})
+	c.Tamper = func(n *wire.Notice) { n.Archives = true }
+	c.Archives = &wire.Archives{Epoch: 10, WindowStart: 7, EpochInterval: time.Second, All: []wire.ArchiveInfo{
+		{PeerInfo: wire.PeerInfo{ID: wire.Archive(1)}, ArchiveReport: wire.ArchiveReport{Next: 11, Kept: []wire.Epochs{{First: 2, End: 11}}}},
+	}}
+	for range 10 {
+		c.Seal()
+	}
+	n := c.Nodes[0]
+	n.Reads.KeepArchives()
+	c.SealersDown.Store(true)
+	c.Restart(n)
+	c.Seal()
+	wantRefusal(t, refusal(c, n, 2, "a"), httpwire.NotHeld, wire.Archive(1))
+	wantRefusal(t, refusal(c, n, 1, "a"), httpwire.Unavailable) // Another archive may have joined since.
+}

@@ -1,10 +1,12 @@
 package reads
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -14,7 +16,7 @@ import (
 // memory is only there, unless readers use it: 30,000 nodes would otherwise hold 700 GB of maps (journal/ten-thousand-nodes.md).
 
 const (
-	// mapFile is in the folder of KeepPast. It holds a message, so a release with another form of the map passes it over.
+	// mapFile is in the folder of KeepPast. It holds a message, whose fields have been the same since format 5.
 	mapFile = "map"
 	// It is written at most once in storeGap for each node, which is about 20 KB a second.
 	storeGap = 10 * time.Millisecond
@@ -55,14 +57,35 @@ func (s *Service) mapPath() string { return s.cfg.FS.PathJoin(s.cfg.Dir, mapFile
 
 // readMap returns the map on the disk, or nil.
 func (s *Service) readMap() *shardMap {
-	var e wire.Envelope
-	if data, err := durable.ReadFile(s.cfg.FS, s.mapPath()); err == nil {
-		_, _ = frame.Next(data, &e)
+	var m wire.Map
+	// The message's version is not judged, since after an upgrade no other map may be at hand until the sealers resume.
+	message := codec.Func(func(c *codec.C) {
+		var version uint8
+		var kind uint64
+		c.Versions(&version, math.MaxUint8)
+		codec.Uint(c, &kind)
+		m.Walk(c)
+	})
+	if s.readFile(mapFile, message) != nil {
+		return nil
 	}
-	if m, ok := e.Message.(*wire.Map); ok {
-		return new(shardMap).with(m)
+	return new(shardMap).with(&m)
+}
+
+// readFile decodes what writeMessage has put in a file.
+func (s *Service) readFile(file string, into codec.Walker) error {
+	data, err := durable.ReadFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, file))
+	if err == nil {
+		_, err = frame.Next(data, into)
 	}
-	return nil
+	return err
+}
+
+func (s *Service) writeMessage(file string, m wire.Message) error {
+	if err := s.cfg.FS.MkdirAll(s.cfg.Dir, 0o755); err != nil {
+		return err
+	}
+	return durable.WriteFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, file), frame.Append(nil, &wire.Envelope{Message: m}))
 }
 
 // noteMapUse keeps the map in memory for a reader.
@@ -120,8 +143,7 @@ func (s *Service) storeMap(m *shardMap) {
 		return
 	}
 	f.writeAt = s.cfg.Now().Add(time.Duration(len(m.peers)) * storeGap)
-	data := frame.Append(nil, &wire.Envelope{Message: m.changes(0)})
-	if s.cfg.FS.MkdirAll(s.cfg.Dir, 0o755) == nil && durable.WriteFile(s.cfg.FS, s.mapPath(), data) == nil {
+	if s.writeMessage(mapFile, m.changes(0)) == nil {
 		f.written.Store(m.version)
 	}
 }
