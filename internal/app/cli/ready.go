@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -103,7 +104,7 @@ func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.
 		switch {
 		case waiting == nil && settled:
 			return nil
-		case errors.Is(waiting, daemon.ErrFullStop) && time.Since(began) > stopPatience:
+		case errors.Is(waiting, registry.ErrExpelled), errors.Is(waiting, daemon.ErrFullStop) && time.Since(began) > stopPatience:
 			return waiting
 		case errors.Is(waiting, errOldReports) && ctx.Err() == nil && time.Since(since) < reportSettles*settle:
 		case waiting != nil && (ctx.Err() != nil || time.Now().After(deadline) && (settled || len(first) == 0)):
@@ -152,7 +153,7 @@ func probeProcess(ctx context.Context, dir string) (epoch uint64, _ error) {
 	daemon.RecallNames(p)
 	url := nearestURL(ctx, p)
 	if _, err := daemon.Probe(ctx, url+httpwire.PathReady); err != nil {
-		return 0, err
+		return 0, cmp.Or(p.Expelled(), err)
 	}
 	stats, err := probeStats(ctx, url)
 	switch {

@@ -66,7 +66,7 @@ func (p *process) watchStanding(ctx context.Context, inService func() bool) {
 func standingDelay(self wire.Peer) time.Duration { return time.Duration(self.Number()) * standingGap }
 
 func (p *process) stopForGood() {
-	p.Log.Error("stopping for good", "err", fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))
+	p.Log.Error("stopping for good", "err", p.MarkExpelled())
 	os.Exit(exitExpelled)
 }
 

@@ -15,13 +15,34 @@ import (
 //
 // It closes them to writes, and calls prove with those that are not kept already and an epoch after which they
 // cannot change. If that fails, it opens them again. After a crash they stay closed until the call is repeated.
+// An error names those that are kept all the same.
 func (o *Operator) KeepHistory(
 	ctx context.Context, c *client.Client, prefixes kept.Prefixes, prove func(closed kept.Prefixes, epoch uint64) error,
 ) (kept.Prefixes, error) {
-	if err := o.closeAndKeep(ctx, c, prefixes, prove); err != nil {
-		if stuck := o.endClosings(context.WithoutCancel(ctx), prefixes); stuck != nil {
-			return nil, fmt.Errorf("%w\nand a prefix may take no writes until this is run again: %s", err, stuck.Error())
+	done, err := o.keepHistory(ctx, c, prefixes, prove)
+	if err == nil {
+		return done, nil
+	}
+	ctx = context.WithoutCancel(ctx)
+	all, stuck := o.histories(ctx, prefixes)
+	if stuck == nil {
+		stuck = o.end(ctx, all, wire.OpenPrefix)
+	}
+	if stuck != nil {
+		return nil, fmt.Errorf("%w\nand a prefix may be kept already, or take no writes until this is run again: %s", err, stuck.Error())
+	}
+	for _, h := range all {
+		if h.IsKept() {
+			err = fmt.Errorf("%w\nbut every version under %q is now kept for ever; run this again for that prefix, so that the configs list it", err, h.Prefix.Prefix)
 		}
+	}
+	return nil, err
+}
+
+func (o *Operator) keepHistory(
+	ctx context.Context, c *client.Client, prefixes kept.Prefixes, prove func(kept.Prefixes, uint64) error,
+) (kept.Prefixes, error) {
+	if err := o.closeAndKeep(ctx, c, prefixes, prove); err != nil {
 		return nil, err
 	}
 	all, err := o.histories(ctx, prefixes)
@@ -63,15 +84,6 @@ func (o *Operator) closeAndKeep(
 		return err
 	}
 	return o.end(ctx, all, wire.KeepPrefix)
-}
-
-// endClosings opens those of the prefixes that are closed.
-func (o *Operator) endClosings(ctx context.Context, prefixes kept.Prefixes) error {
-	all, err := o.histories(ctx, prefixes)
-	if err != nil {
-		return err
-	}
-	return o.end(ctx, all, wire.OpenPrefix)
 }
 
 func (o *Operator) end(ctx context.Context, all wire.Histories, action wire.HistoryAction) error {

@@ -313,3 +313,16 @@ func TestAPrefixThatIsWrittenWhileItClosesIsOpenedAgain(t *testing.T) {
 	}
 	sh.last(t, 0, "--hex", "put", fmt.Sprintf("%x00", "keys/"), "00")
 }
+
+func TestKeepHistorySaysWhatIsKeptThoughItFailed(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	// Only the wait for the first kept epoch needs the client after this.
+	_, err := c.Operator(t).KeepHistory(t.Context(), c.Client, kept.Prefixes{{Prefix: "keys/"}}, func(kept.Prefixes, uint64) error {
+		c.Client.Close()
+		return nil
+	})
+	if err == nil || !strings.Contains(err.Error(), `every version under "keys/" is now kept for ever`) {
+		t.Errorf("got %v, want an error that says what has taken effect", err)
+	}
+}

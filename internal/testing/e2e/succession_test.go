@@ -206,3 +206,18 @@ func TestAnUnfinishedJoinIsFinishedAfterAFullStop(t *testing.T) {
 		Check(t, prove(t, c.Client, w))
 	}
 }
+
+func TestReadySaysThatASealerWasReplaced(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	old := c.Sealers[2]
+	old.Kill()
+	c.replace(t, old)
+	Check(t, old.Start())
+	awaitRetired(t, old)
+	Check(t, old.Start()) // As its supervisor does, unless it has stopped for good already.
+	awaitRetired(t, old)
+	if out := Run(t, "", "ready", "--timeout", "1s", filepath.Dir(old.Folder.Dir)); out.Code == 0 || !strings.Contains(out.Stderr, "was removed or replaced; delete its folder") {
+		t.Errorf("got %+v", out)
+	}
+}
