@@ -152,6 +152,8 @@ func (s *http2Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func WriteRefusal(w http.ResponseWriter, refusal *httpwire.Error) {
 	w.Header().Set("Content-Type", httpwire.TypeJSON)
 	w.Header()["Access-Control-Allow-Origin"] = anyOrigin
+	w.Header()["Cache-Control"] = cacheNever
+	askForWait(w.Header(), refusal.Code.HTTPStatus())
 	w.WriteHeader(refusal.Code.HTTPStatus())
 	_ = json.NewEncoder(w).Encode(refusal) // Only a client that has gone fails it.
 }

@@ -33,14 +33,16 @@ func (s *Server) refuse(x *exchange, err error) {
 	status := refusal.Code.HTTPStatus()
 	if !x.publishing() && s.redirect(x, refusal.Nodes) {
 		status = http.StatusTemporaryRedirect
-	} else if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		askForWait(x.w.Header())
 	}
+	askForWait(x.w.Header(), status)
 	_ = x.sendJSON(status, &refusal) // A refusal is small, so nothing can refuse it.
 }
 
-// askForWait names a wait for a refusal that may pass. Our clients have a budget of retries, so theirs can be shorter than a second.
-func askForWait(h http.Header) {
+// askForWait names a wait for a status that may pass. Our clients have a budget of retries, so theirs can be shorter than a second.
+func askForWait(h http.Header, status int) {
+	if status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
+		return
+	}
 	h.Set("Retry-After", "1")
 	if h.Get(httpwire.HeaderRetryAfterMs) == "" {
 		h.Set(httpwire.HeaderRetryAfterMs, "50")

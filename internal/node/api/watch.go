@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/proof"
@@ -30,12 +31,19 @@ func (s *Server) watch(x *exchange) error {
 	if g.epoch, err = s.watchedEpoch(x); err != nil {
 		return withoutNodes(asRefusal(err))
 	}
+	// Each span takes a turn of its own, so only this bounds them together.
+	ctx, cancel := context.WithDeadline(x.ctx, x.askedAt.Add(readTimeout))
+	defer cancel()
 	for i := range spans {
 		if spans[i].HeldEnd > g.epoch+1 {
 			return httpwire.Errorf(httpwire.BadInput, "span %d is held at a later epoch than %d", i, g.epoch)
+		} else if ctx.Err() != nil {
+			return httpwire.Errorf(httpwire.Overloaded, "only %d of %d spans were proven in time; ask for fewer or narrower ones", i, len(spans))
 		}
 		if err := s.addSpan(x, g, i, &spans[i]); err != nil {
-			g.refuse(x, i, err)
+			if g.refuse(x, i, err); !x.q.Local && len(g.refusals[i].Nodes) == 0 {
+				return g.refusals[i] // Nobody else is to be asked, so the other spans would be proven in vain.
+			}
 		}
 	}
 	s.gatherAll(x, g)

@@ -171,6 +171,7 @@ func (s *Server) writeOne(x *exchange) error {
 		case wire.DiskFull, wire.MemoryFull:
 			body.Message = httpwire.AdviceOnHold(s.cfg.Reads.HeldFor())
 		}
+		askForWait(x.w.Header(), status)
 		return x.sendJSON(status, body)
 	}
 	if primary, ok := s.cfg.Reads.Primary(w.Key); ok && primary.ID != s.cfg.Self && s.redirect(x, []httpwire.Node{primary}) {

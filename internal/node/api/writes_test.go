@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -66,6 +68,25 @@ func TestOnlySealedIsOK(t *testing.T) {
 		if got.Outcome != result.Outcome.String() || got.Reason != result.Reason.String() || got.Epoch != result.Epoch {
 			t.Errorf("got %+v, want %+v", got, result)
 		}
+	}
+}
+
+func TestARefusedWriteNamesAWait(t *testing.T) {
+	s := newSite(t)
+	for _, reason := range []wire.Reason{wire.NoQuorum, wire.Overloaded} {
+		s.mu.Lock()
+		s.decide = func(_ wire.Write, decided func(wire.Result)) {
+			decided(wire.Result{Outcome: wire.Refused, Reason: reason})
+		}
+		s.mu.Unlock()
+		if got := s.do(s.as(acme), http.MethodPut, s.write[0].URL+"/v1/key?key=a", nil); got.header.Get("Retry-After") != "1" {
+			t.Errorf("%v: got %d with %v", reason, got.status, got.header)
+		}
+	}
+	starting := httptest.NewRecorder()
+	api.WriteRefusal(starting, httpwire.Errorf(httpwire.Recovering, "starting"))
+	if h := starting.Header(); h.Get("Retry-After") != "1" || h.Get("Cache-Control") != "no-store" {
+		t.Errorf("a node that is starting sends %v", h)
 	}
 }
 
