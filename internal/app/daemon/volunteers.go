@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,38 +35,46 @@ func (p *process) placeOf(ctx context.Context, r *wire.JoinRequest) (wire.PeerIn
 // A node may dial from one address for good and be reached at another. So one that has not moved is tried ever less often.
 const moveGap, maxMoveRest = 50 * time.Millisecond, 5 * time.Minute
 
+// Something else may take connections at the address that a node has left. It passes for the node being busy for muteTrials.
+const muteTrials = 3
+
 // A sighting is of a node that dials from another address than its recorded one.
 type sighting struct {
+	node  wire.PeerInfo
 	at    netip.Addr
 	rest  time.Duration
 	dueAt time.Time
+	mute  int // trials in a row in which only the new address has answered
 }
 
 // followMoves gives new addresses to the nodes that speak to this sealer.
 func (p *process) followMoves(ctx context.Context, desk *admin.Desk) {
-	sightings, round := map[wire.Peer]sighting{}, reachEpochs*p.Settings.EpochInterval
+	sightings, round := map[wire.Peer]*sighting{}, reachEpochs*p.Settings.EpochInterval
 	for wait.For(ctx, round) {
 		state := desk.Sealer.State()
 		if state == nil {
 			continue
 		}
-		var trying sync.WaitGroup
+		var fresh, again []*sighting
 		for _, n := range state.Nodes {
 			if n == nil || n.Standing == ledger.Gone {
 				continue
 			}
-			at, last := p.env.SeenAt(n.ID), sightings[n.ID]
-			if !mayHaveMoved(n, at) {
+			switch at, s := p.env.SeenAt(n.ID), sightings[n.ID]; {
+			case !mayHaveMoved(n, at):
 				delete(sightings, n.ID)
-				continue
-			} else if last.at != at {
-				last = sighting{}
-			} else if time.Now().Before(last.dueAt) {
-				continue
+			case s == nil || s.at != at || s.node != n.PeerInfo:
+				sightings[n.ID] = &sighting{node: n.PeerInfo, at: at}
+				fresh = append(fresh, sightings[n.ID])
+			case !time.Now().Before(s.dueAt):
+				again = append(again, s)
 			}
-			rest := min(2*last.rest+round, maxMoveRest)
-			sightings[n.ID] = sighting{at, rest, time.Now().Add(rest)}
-			trying.Go(func() { p.follow(ctx, desk, n.PeerInfo, at) })
+		}
+		// No number of nodes that answer nowhere keeps a new sighting waiting for over a round.
+		slices.SortFunc(again, func(a, b *sighting) int { return a.dueAt.Compare(b.dueAt) })
+		var trying sync.WaitGroup
+		for _, s := range append(fresh, again[:min(len(again), 1+int(round/moveGap))]...) {
+			trying.Go(func() { p.follow(ctx, desk, s, round) })
 			wait.For(ctx, moveGap)
 		}
 		trying.Wait()
@@ -82,25 +91,44 @@ func mayHaveMoved(n *ledger.Node, seen netip.Addr) bool {
 		seen.Is4() == recorded.Is4() && kind == dial.KindOf(recorded) && (kind == 0 || kind == dial.Private)
 }
 
-// follow moves a node that answers with its key at the new address, and neither before nor afterwards at the old.
-func (p *process) follow(ctx context.Context, desk *admin.Desk, node wire.PeerInfo, to netip.Addr) {
-	try := func(addr string) (answers, gone bool) {
+func (s *sighting) putOff(round time.Duration) {
+	s.rest = min(2*s.rest+round, maxMoveRest)
+	s.dueAt = time.Now().Add(s.rest)
+}
+
+// hasMoved reports whether the node answers with its key at addr, and neither before nor afterwards at its recorded address.
+func (s *sighting) hasMoved(addr string, round time.Duration, try func(addr string) (connected bool, _ error)) bool {
+	mute := s.mute
+	s.mute, s.dueAt = 0, time.Now()
+	if _, err := try(s.node.Addr); err == nil {
+		s.putOff(round)
+		return false
+	} else if _, err := try(addr); err != nil {
+		return false
+	}
+	connected, err := try(s.node.Addr)
+	if err != nil {
+		s.mute = mute + 1
+	}
+	return err != nil && (!mayBeBusy(connected, err) || s.mute >= muteTrials)
+}
+
+// follow records the new address of a node that has moved.
+func (p *process) follow(ctx context.Context, desk *admin.Desk, s *sighting, round time.Duration) {
+	node := s.node
+	try := func(addr string) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 		defer cancel()
-		connected, err := tryPort(ctx, wire.PeerPort, addr, node.Key, p.credential)
-		return err == nil, err != nil && !mayBeBusy(connected, err)
+		return tryPort(ctx, wire.PeerPort, addr, node.Key, p.credential)
 	}
-	moved, err := registry.Moved(node, to.String())
-	if _, gone := try(node.Addr); err != nil || !gone {
-		return
-	} else if answers, _ := try(moved.Addr); !answers {
-		return
-	} else if _, gone := try(node.Addr); !gone {
+	moved, err := registry.Moved(node, s.at.String())
+	if err != nil || !s.hasMoved(moved.Addr, round, try) {
 		return
 	} else if now, _ := desk.Sealer.State().Peer(node.ID); now != node {
 		return
 	}
 	if err := desk.Follow(ctx, moved); err != nil {
+		s.putOff(round)
 		p.Log.Warn("a node has moved, and its new address cannot be recorded", "node", node.ID.String(), "addr", moved.Addr, "err", err)
 	} else {
 		p.Log.Info("recorded a node's new address", "node", node.ID.String(), "addr", moved.Addr, "was", node.Addr)
