@@ -22,7 +22,7 @@ import (
 // suits names, which have a page or two in each shard.
 
 // A watch is surveyed if it has at most fewPages pages, or namePages for each of its shards, or as many for each of
-// its spans within one request. With more, it is cheaper to ask each shard which of them changed.
+// its spans within one request a shard. With more, it is cheaper to ask each shard which of them changed.
 const fewPages, namePages = 32, 4
 
 // surveyRounds bounds the requests for a page that has grown. The slower way reads a large range in less memory.
@@ -148,7 +148,7 @@ func (s *WatchState) isSparse(leap bool) bool {
 		}
 	}
 	ofNames := namePages * len(spansOf(s.pages))
-	most := min(httpwire.MaxSpans, max(fewPages, ofNames))
+	most := min(httpwire.MaxSpans*shards, max(fewPages, ofNames))
 	if leap {
 		most = max(httpwire.MaxSpans, ofNames)
 	}

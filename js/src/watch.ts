@@ -364,8 +364,9 @@ export class Watcher {
     const { pages, at } = this;
     // Over many epochs it is better for one request's pages, and for any number of names, since shards may not know the first epoch.
     const ofNames = NAME_PAGES * this.spans.length;
-    const most = when.epoch === at.epoch + 1 ? Math.min(REQUEST_SPANS, Math.max(FEW_PAGES, ofNames)) : Math.max(REQUEST_SPANS, ofNames);
-    if (pages.length > Math.max(most, NAME_PAGES * new Set(pages.map((page) => page.shard)).size)) return undefined;
+    const shards = new Set(pages.map((page) => page.shard)).size;
+    const most = when.epoch === at.epoch + 1 ? Math.min(REQUEST_SPANS * shards, Math.max(FEW_PAGES, ofNames)) : Math.max(REQUEST_SPANS, ofNames);
+    if (pages.length > Math.max(most, NAME_PAGES * shards)) return undefined;
     const proven = pages.map((): ProvenPage[] => []);
     let left = pages.map(({ lo, hi, records }, page) => ({ lo, hi, records, since: at.epoch, page }));
     for (let round = 0; round < SURVEY_ROUNDS; round++) {

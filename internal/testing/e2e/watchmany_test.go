@@ -320,3 +320,22 @@ func TestCatchingUpCostsWhatChangedAndNotTheTimeAway(t *testing.T) {
 		t.Errorf("more names than a request holds got %q, with the requests %v", describeUpdate(update), asked)
 	}
 }
+
+func TestAWatchOfMoreNamesThanARequestHoldsAsksNoShard(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10_000 })
+	var options client.WatchOptions
+	for i := range 300 {
+		options.Keys = append(options.Keys, []byte{byte(i), byte(i >> 8), 'k'})
+	}
+	epoch := putText(t, c, "a\x00k", "1")
+	for _, n := range c.Nodes {
+		must(c.Client.Root(t.Context(), client.FromNode(n.URL), client.MinEpoch(epoch)))
+	}
+	state := must(c.Client.Watch(t.Context(), options, client.AtEpoch(epoch-1))).State()
+	front := newCountingFront(t, c.Nodes[0].URL, nil)
+	update := must(front.client(t, c, client.Options{}).ResumeWatch(state, false).Next(t.Context()))
+	if asked, _ := front.take(); len(update.Changes) != 1 || asked[httpwire.PathChanges] > 0 {
+		t.Errorf("got %d changes with the requests %v", len(update.Changes), asked)
+	}
+}
