@@ -1,0 +1,47 @@
+# Leads that nobody has followed
+
+Testers noted these while they tried 17d23150. None was shown to be a bug: each was seen once, or only suspected from the code. Later fixes may have ended some.
+
+## Slow links and clocks
+
+| Lead | Evidence |
+|---|---|
+| Reads can outlast their 10 s when the client's link is full | At 114 kB/s, 155 reads took over 10.5 s, and some 30 s. They may have been waiting for a turn, which the manual allows |
+| A node behind a slow link may keep its shards | Once, at 0.8 s each way, one led three shards for 70 s while `status` called it unreachable. At 0.7, 0.9 and 1.2 s it lost them |
+| Nodes may stay with a home sealer that has grown slow | Once, at 0.6 s each way and on crowded cores, 13 of 70 transactions were refused. Five more runs were far milder |
+| A node that is only far away is told to open its ports | Seen from 0.8 s each way. It should then lose its replicas after five minutes |
+| A client whose clock is 30 s out has its first writes fail as `no_root` | Seen with the commands, and with a negative `WritePatience` |
+| An appeal cannot reach a backup that is over 0.3 s away | `appealDialTimeout` gives TCP and TLS one second together |
+| A slow leader may make `--at` a few seconds wrong | It has the cause of [a known bug](bugs/at-gives-a-root-from-the-future.md). The recorder should compare with the roots that clients saw, and not only with their dates |
+| The recorder can miss a slow read | A record that was altered to have one of 12 s passed on one seed, and failed on another |
+
+Nobody tried wrong clocks on nodes and archives, a step of a running process's clock, wrong clocks on most sealers during faults, archives behind narrow links, or the TypeScript client's retry budget on slow links.
+
+## Clients
+
+| Lead | Evidence |
+|---|---|
+| `delete --prefix` may miss an acknowledged record if every node in reach is late | It assumed what `deleteRange` did, but missed none in 68 calls |
+| A killed `delete --prefix` may delete a record that is then imported again | Its deletes depend only on the value, and stay valid for 8 s or more |
+| A saved step may lack `net_only` when it is printed after a kill | `showStep` went by the flags of the run that prints it, which may differ in `--check-history` |
+| The C library takes a field twice, in any letter case, and the last one wins | A request with `"epoch":3,"EPOCH":null` was answered at the latest epoch. It also ignores `max_bytes` beside `signed_root` |
+| A new TypeScript client may not wait for an only seed that has just woken from a pause | It failed once as `stale` |
+
+Nobody tried a browser, the status page, or a wrong clock in the Go library.
+
+## Archives and recovery
+
+| Lead | Evidence |
+|---|---|
+| Just after a recovery, a witnessed `put` may be sealed and still say to do it again | A `get` failed so, just before the witness had the new log |
+| `remove` may take the only archive with a bucket without a warning | By the code, if an archive with a folder has the same epochs |
+| A longer retention may delete a removed archive's oldest run | Adding an archive did that, by the same path |
+| An archive may back up to its own disk | A folder that was copied before `set-bucket` has no `bucket.json` |
+| Something may act on an archive's "nothing backed up yet" | It reports that for a few seconds after each restart. Look at `othersHaveBackedUp`, `ready` and the alerts |
+
+Nobody tried these:
+
+- Uploads during a planned recovery, `canDoWithout` with `--disk`, and a recovery on machines that were only partly emptied.
+- Kept prefixes in era 1, one ceremony for two registries, and a large charter.
+- `restore --fill-from` with seams among versions, and power cuts of an archive with a real bucket.
+- Witnesses in TypeScript and C, and a recovery after an upgrade from 4e21f80 or bcc03b26.
