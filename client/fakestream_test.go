@@ -40,7 +40,11 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 		if httpwire.ReadFrame(buffered, httpwire.MaxBodyBytes, &message) != nil {
 			return
 		}
-		if most > 0 && len(message.Writes) > most {
+		count := len(message.Writes)
+		for _, part := range message.Parts {
+			count += len(part.Ops)
+		}
+		if most > 0 && count > most {
 			_, _ = io.Copy(io.Discard, buffered) // It ends when the client gives up.
 			return
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func TestQuickAnswersWidenAStreamWhateverTheSizeOfItsValues(t *testing.T) {
@@ -36,6 +38,28 @@ func TestQuickAnswersWidenAStreamWhateverTheSizeOfItsValues(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownOnePauseOfANodeDoesNotMarkItsLinkAsSlow(t *testing.T) {
+	paused := &lane{stream: &stream{heardAt: -time.Hour, unansweredBytes: 2 << 10, flights: []*flight{{sentAt: remote.Now()}}}}
+	paused.noteEnd(remote.Now())
+	s := &stream{credit: 64 << 20, narrowBytes: paused.stream.narrowBytes, sending: true}
+	l := &lane{stream: s}
+	for range 1000 {
+		p := new(pending)
+		p.Value = make([]byte, 100)
+		l.add(p, 0)
+		(&writer{client: new(Client)}).launch(s, l.board(remote.Now())[0], nil)
+		sealed := httpwire.Run{Message: s.firstFlight, Count: 1, Result: wire.Result{Outcome: wire.Sealed, Epoch: 1}}
+		if _, err := l.takeAnswered([]httpwire.Run{sealed}, s.flights[0].sentAt+time.Second); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var shown error
+	if s.narrowBytes > 0 {
+		shown = errors.New("the link counts as slow after a thousand quick answers")
+	}
+	known.Bug(t, "one-pause-marks-link-slow", shown)
 }
 
 func TestAWriteThatWasTooSlowToArriveIsTriedOnANarrowStream(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/dates"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/known"
@@ -58,6 +59,12 @@ func TestEverySealerTellsWhereTheTimesSteppedBack(t *testing.T) {
 // stepsOf returns the steps in a sealer's newest signed statement.
 func stepsOf(t *testing.T, p *process) []verify.ClockStep {
 	t.Helper()
+	_, annex := statementOf(t, p)
+	return annex.Steps
+}
+
+func statementOf(t *testing.T, p *process) (*verify.Statement, *verify.Annex) {
+	t.Helper()
 	reply := askInAJob[*wire.Stated](p, new(wire.StatementRequest))
 	key, _ := verify.ParseRegistryKey(p.State().RegistryKey)
 	s, err := key.CheckStatement(reply.Statement)
@@ -68,7 +75,7 @@ func stepsOf(t *testing.T, p *process) []verify.ClockStep {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return annex.Steps
+	return &s.Statement, annex
 }
 
 func TestOnlyAFullStopLosesTheTimers(t *testing.T) {
@@ -137,5 +144,39 @@ func TestAStepOfTheClocksIsListedOnceAtItsSize(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Most keepers are cut off for 24 s, so one seal waits that long between its date and its first reader.
+func TestKnownATimeInAnOutageGivesTheRootThatReadersHad(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"the sealers stay up":   func(*world) {},
+		"the leader restarts":   func(w *world) { p := w.leader(); p.kill(); p.start() },
+		"every sealer restarts": func(w *world) { killAll(w.sealers...); startAll(w.sealers...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := agreeing(t)
+			w.seals(4)
+			w.isolate(2, 3, 4)
+			w.run(12 * time.Second)
+			at, latest := w.newestDate.Add(w.Now()-w.newestAt), w.newest
+			meanwhile(w)
+			if w.run(12 * time.Second); w.newest != latest {
+				t.Fatalf("roots went on from epoch %d to %d", latest, w.newest)
+			}
+			w.isolate()
+			w.seals(4)
+			got, err := dates.NewLog(statementOf(t, w.leader())).Find(at, func(epoch uint64) (time.Time, error) {
+				if w.dates[epoch].IsZero() {
+					t.Fatalf("no node saw epoch %d", epoch)
+				}
+				return w.dates[epoch], nil
+			})
+			var shown error
+			if err == nil && got != latest {
+				shown = fmt.Errorf("the search gives epoch %d, and 12 s after that time no node was past epoch %d", got, latest)
+			}
+			known.Bug(t, "at-gives-a-root-from-the-future", shown)
+		})
 	}
 }

@@ -42,6 +42,7 @@ type world struct {
 	newestRoot []byte
 	newestAt   time.Duration
 	newestDate time.Time
+	dates      map[uint64]time.Time
 	longestGap time.Duration
 
 	// anyClock says that a root may be dated by any sealer's clock. No two agree on the hour, so
@@ -59,7 +60,7 @@ func newWorld(t *testing.T, sealers int, seed uint64) *world {
 func newWorldOf(t *testing.T, r *registry, seed uint64) *world {
 	w := &world{
 		T: t, World: sim.New(t, seed), registry: r,
-		writing: true, interims: map[uint64]bool{}, roots: map[uint64][]byte{}, signatures: map[[2]uint64][64]byte{},
+		writing: true, interims: map[uint64]bool{}, roots: map[uint64][]byte{}, dates: map[uint64]time.Time{}, signatures: map[[2]uint64][64]byte{},
 	}
 	w.Sent = w.overhear
 	w.Outside = func(from, to wire.Peer, m wire.Message) {
@@ -173,7 +174,7 @@ func (w *world) sawRoot(data []byte) *verify.SignedRoot {
 			w.Fatal(w.forked)
 		}
 	}
-	w.roots[signed.Epoch] = signed.Leaf()
+	w.roots[signed.Epoch], w.dates[signed.Epoch] = signed.Leaf(), signed.Time
 	if signed.Epoch > w.newest {
 		w.longestGap = max(w.longestGap, w.Now()-w.newestAt)
 		w.newest, w.newestRoot, w.newestAt, w.newestDate = signed.Epoch, data, w.Now(), signed.Time

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/sys/memory"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A rig is a Room on a node with one shard. It stands in for the disk, the log and the commits.
@@ -69,6 +71,18 @@ func TestAShortageEndsOnlyWellAboveWhereItBegan(t *testing.T) {
 	if r.measure(128 << 20); r.room.Lack() != wire.DiskFull {
 		t.Error("what waits for the store was not counted")
 	}
+}
+
+// So it is with a disk that is out of inodes.
+func TestKnownFreeBytesDoNotOverruleAWriteThatFoundNoRoom(t *testing.T) {
+	r := newRig(t, nodetest.State(0, 2), 0)
+	r.measure(1 << 30)
+	r.room.NoteDiskFull()
+	var shown error
+	if r.measure(1 << 30); !r.room.DiskFull() {
+		shown = errors.New("the node has room again, though no write has succeeded and no byte was freed")
+	}
+	known.Bug(t, "out-of-inodes-flaps", shown)
 }
 
 func TestTheLogAloneCanStopWrites(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -193,6 +194,20 @@ func TestTwinOfAPrimaryEndsTheFirst(t *testing.T) {
 	}
 	c.keepsSealingWrites()
 	c.finish()
+}
+
+func TestKnownAnEmptyCopyDoesNotEndAHealthyNode(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.nodes[0]
+	c.twinned[p.ID], p.heldDown = true, true
+	c.twin = c.supervise(p.ID, p.open)
+	c.twin.heldDown = true
+	c.twin.Start()
+	var shown error
+	if c.Run(10 * time.Second); errors.Is(p.exit, node.ErrReplaced) {
+		shown = p.exit
+	}
+	known.Bug(t, "empty-copy-evicts-a-node", shown)
 }
 
 func TestSkewedClocksAndABadNetwork(t *testing.T) {

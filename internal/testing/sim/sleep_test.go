@@ -1,16 +1,20 @@
 package sim_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -141,6 +145,42 @@ func TestDormantNodesServeAfterAPowerCutWithoutSealers(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A client takes the newest root that any node shows, and then reads no epoch that is over two older.
+func TestKnownANewClientReadsADormantShardAfterAPowerCutWithoutSealers(t *testing.T) {
+	l := oneShard
+	l.nodes, l.shards = 120, 8
+	c := asleep(t, l)
+	c.seals(20)
+	s := c.current[slices.IndexFunc(c.current, func(s *ledger.Shard) bool { return !slices.ContainsFunc(s.Members, c.keeps) })]
+	busy := c.current[slices.IndexFunc(c.current, func(o *ledger.Shard) bool {
+		return !slices.ContainsFunc(o.Members, func(id wire.Peer) bool { return slices.Contains(s.Members, id) })
+	})]
+	c.must(c.ask(c.process(busy.Members[1]), c.latest(keyOf(busy), c.epoch()-1)))
+	c.restEpoch()
+	for _, p := range c.nodes {
+		p.CutPower()
+	}
+	c.Run(2*time.Second + hearsayTime)
+	var newest uint64
+	for _, p := range c.nodes {
+		newest = max(newest, p.node().Reads().Newest().Epoch)
+	}
+	var shown error
+	for _, id := range s.Members {
+		c.servesSoon(c.process(id), c.latest(keyOf(s), 0))
+		if shown = c.ask(c.process(id), func(r *reads.Service) error {
+			epoch, err := r.Await(context.Background(), keyOf(s), httpwire.Optional{}, newest-2)
+			if err != nil {
+				return err
+			}
+			return c.keyAt(epoch, keyOf(s))(r)
+		}); shown == nil {
+			break
+		}
+	}
+	known.Bug(t, "dormant-shards-unreadable", shown)
 }
 
 func keyOf(s *ledger.Shard) []byte { return append(slices.Clone(s.Lo), '!') }
