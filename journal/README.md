@@ -3,17 +3,27 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (18)
+## Bugs: open (30)
 
 ### Lost data
 
 - [An import that is run again elsewhere, within a minute, can be overwritten by the first run](bugs/rerun-elsewhere-can-be-overwritten.md)
 - [A write that an only archive loses twice costs its shard up to the next full copy](bugs/twice-lost-write-costs-its-shard.md)
 
+### Wrong answer
+
+- [After roots have stopped, a search by time can give a root that no reader had yet](bugs/at-gives-a-root-from-the-future.md)
+
 ### Broken promise
 
+- [Volunteers who cannot be dialled make some reads and writes late](bugs/absent-volunteers-stall-clients.md)
+- [Where the links are the limit, a backfill leaves most shards with two copies](bugs/backfill-floods-narrow-links.md)
 - [After machines are lost, writes are late while their shards are copied](bugs/copies-make-acknowledgements-late.md)
+- [After a power cut without the sealers, clients cannot read dormant shards](bugs/dormant-shards-unreadable.md)
+- [An empty copy of a node, on the wrong machine, stops the real node for good](bugs/empty-copy-evicts-a-node.md)
+- [A sealer whose link grows slow keeps leading](bugs/far-leader-keeps-leading.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
+- [With 400 ms between machines, most transactions are refused though none shares a key](bugs/far-nodes-refuse-transactions.md)
 - [One sealer's fast timer can be taken for a step of the clocks](bugs/fast-timer-lists-a-false-step.md)
 - [In shards of few slots, plain writes still slow the transactions that share no key with them](bugs/few-slots-slow-other-transactions.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
@@ -21,9 +31,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [A recovery from the bucket loses as much as the archive was behind](bugs/lagging-archive-widens-the-loss.md)
+- [On a slow uplink, a transaction within the limits is refused](bugs/large-txn-fails-on-a-slow-uplink.md)
 - [Two-core sealers take under half of 10,000 transactions a second](bugs/leader-sheds-transactions.md)
+- [With fsyncs of 0.7 to 0.8 s, transactions that share no key are refused as conflicts](bugs/lone-txns-fail-on-slow-disks.md)
+- [After one pause of a node, a light Go client's refusals take twice as long](bugs/one-pause-marks-link-slow.md)
+- [A node that is out of inodes keeps saying that it has room](bugs/out-of-inodes-flaps.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
+- [A retry in a shard that came back from an archive takes over 96 s](bugs/retry-outlasts-the-bound.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [A keeper that has never had a mark can make the sealers wait for the operator](bugs/unmarked-keeper-needs-the-operator.md)
@@ -72,7 +87,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (799)
+## Bugs: fixed (811)
 
 ### Lost data
 
@@ -450,6 +465,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The override elected a survivor that was behind, when the one with everything answered a little later](bugs/override-elects-the-shorter-log.md)
 - [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
 - [Beside a lost pin, a damaged former holder keeps a shard's members from being `ready`](bugs/ready-waits-for-a-damaged-former-holder.md)
+- [The command ready waited ten minutes for a sealer that had been replaced](bugs/ready-waits-for-a-retired-sealer.md)
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [Removals at the same moment stop the roots in format 4](bugs/removals-at-once-stop-roots.md)
 - [Removing drained nodes stops sealing for good](bugs/removing-drained-nodes-stops-roots.md)
@@ -493,6 +509,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a recovery, a TypeScript application could not resume its watch](bugs/ts-resume-fails-after-recovery.md)
 - [A TypeScript watcher that was away past the window during a bulk load of small records never caught up](bugs/ts-watch-proves-changes-key-by-key.md)
 - [A TypeScript watcher that was away past the window fetched every value again, and on a slow link never caught up](bugs/ts-watch-rereads-every-value.md)
+- [Two archives that were left out kept an upgraded registry down](bugs/two-old-archives-stop-the-upgrade.md)
 - [A second relay could stop all witnessed reads that one relay served](bugs/two-relays-starve-each-other.md)
 - [With one machine of five dead, a restart of two others stopped roots until the operator named the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)
 - [After a full stop, three sealers wait for a successor whose `join` is unfinished, and that `join` waits for them](bugs/unfinished-join-blocks-a-full-start.md)
@@ -531,6 +548,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
 - [When a copy of a sealer started beside the original, both exited](bugs/both-twins-of-a-sealer-exit.md)
 - [An archive went on adding to a run whose beginning a second copy of it had deleted](bugs/broken-run-hides-behind-another.md)
+- [A page did not pause for a front's 429](bugs/browser-cannot-see-retry-after.md)
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
@@ -575,6 +593,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
 - [A browser could not read the refusal of a node that was starting](bugs/early-refusal-lacks-cors.md)
 - [A new stream's wait for its echo upset `MaxCreditWait`](bugs/echo-upsets-max-credit-wait.md)
+- [After one lost disk, the operator was sent to a needless recovery](bugs/emptied-sealer-says-the-log-is-gone.md)
 - [A write with an empty Origin header was sealed](bugs/empty-origin-passes.md)
 - [A hold could fill a node's disk with files that nothing counted](bugs/epoch-files-fill-a-disk.md)
 - [Writes that a credential's expiry overtakes are refused with "may write any key"](bugs/expiry-in-mid-stream-is-misnamed.md)
@@ -639,6 +658,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Halved epochs shortened bans, and an archive's patience](bugs/interim-seals-shorten-bans-and-holds.md)
 - [While nodes kept failing over, interim seals shortened a request id's two minutes and the window's five](bugs/interim-seals-shorten-window.md)
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
+- [An interrupted keep-history did not say that it had taken effect](bugs/interrupted-keep-history-says-nothing.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [After a replacement, sealers with old disks took keepers that answered for silent ones](bugs/keepers-that-answer-count-as-silent.md)
 - [On a slow machine, some of 300 writes under a kept prefix ended `refused` with no fault](bugs/kept-writes-spend-patience-in-a-queue.md)
@@ -670,20 +690,24 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [A read of many keys can fail later than its timeout](bugs/many-keys-outlast-the-read-timeout.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
+- [A watch of over 256 names asked every shard in every epoch](bugs/many-names-ask-every-shard.md)
 - [A second of failed reads on every replica lost the request ids of the last cut](bugs/mended-step-loses-ids.md)
 - [Reads of one shard put its mirrors on nodes without room, whose own shards then refused puts](bugs/mirrors-fill-disks.md)
 - [A misplaced block inside a WAL segment keeps a node from starting, or is replayed as its own](bugs/misplaced-block-in-the-wal.md)
 - [A misplaced block at the head of a file keeps a process from starting](bugs/misplaced-block-stops-the-start.md)
+- [A node that had moved was followed minutes after its ports opened](bugs/moved-node-waits-minutes.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
 - [A nearly full link goes on carrying multiproofs that are not used](bugs/narrow-link-carries-unused-multiproofs.md)
 - [A new machine at a readdressed machine's old address silently takes its domain and site](bugs/new-machine-inherits-a-moved-domain.md)
 - [nginx rejects the shipped front's file once the first or second node is taken out](bugs/nginx-rejects-a-list-without-its-first-node.md)
 - [No alert reported a sealer that was behind or had lost data, or a pin without a copy](bugs/no-alert-for-sealers-or-pins.md)
+- [After a power cut without sealers, clients found no archive](bugs/no-client-finds-the-archive-without-sealers.md)
 - [A server without conditional puts passes every check, and fails the recovery](bugs/no-conditional-put-blocks-recovery.md)
 - [With the sealers down, nothing could be read if no node happened to have cached the shard map](bugs/no-reads-without-a-cached-map.md)
 - [With every sealer down, a node that had restarted could not prove epochs from before its restart](bugs/no-reads-without-the-map.md)
 - [Close to --max-shards, a shard at three times --split-writes did not split, though a number was spare](bugs/no-split-near-max-shards.md)
 - [A node that joined beside an archive did not get its failure domain](bugs/node-beside-an-archive-loses-its-rack.md)
+- [A node was not followed while something at its old address took connections](bugs/node-not-followed-from-a-mute-address.md)
 - [A node passed on what a sealer sent without checking it](bugs/node-passes-on-a-sealers-lie.md)
 - [After a running sealer was replaced, a node went on reporting to it, and writes took up to 9 s](bugs/node-reports-to-retired-sealer.md)
 - [With four of five sealers paused, nodes refused half of the requests that one sealer can answer](bugs/nodes-keep-asking-silent-sealers.md)
@@ -751,6 +775,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
 - [A shard without a quorum took up to 55 s to refuse a client that had connections to it](bugs/refusal-waits-for-a-silent-node.md)
 - [An epoch that was refused for damage was not reported as a gap](bugs/refused-epoch-is-no-gap.md)
+- [A refused PUT or DELETE had no Retry-After](bugs/refused-write-lacks-retry-after.md)
 - [Refused writes pass a publisher's rate](bugs/refused-writes-pass-the-rate.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
@@ -871,6 +896,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Revoked and expired credentials kept their places among the 1,024 for unsigned writes](bugs/unsigned-list-fills-for-good.md)
 - [Eight small statements of the manual were untrue, and the documents disagreed with each other](bugs/untrue-statements.md)
 - [After splits the upgrade needed far more room than a fifth of the store and 1 GiB](bugs/upgrade-needs-more-room.md)
+- [After an upgrade, nodes served an empty shard map until the sealers resumed](bugs/upgraded-node-serves-an-empty-map.md)
 - [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
 - [A value stayed for good on a sector that read only now and then](bugs/value-stays-on-a-marginal-sector.md)
 - [After a recovery, a volunteer who joins again gets two nodes on the same ports](bugs/volunteer-rejoins-beside-its-old-node.md)
@@ -879,6 +905,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`watch` exited with 1 if the nodes were away when it started without a saved state](bugs/watch-exits-at-start.md)
 - [`watch --keys-only` printed no hashes without `--json`](bugs/watch-keys-only-has-no-hashes.md)
 - [Beside one silent node, a watch of many shards that resumes from before the window takes minutes, or never does](bugs/watch-never-resumes-beside-silent-node.md)
+- [A request to watch many wide spans had no time limit](bugs/watch-outlasts-the-read-limit.md)
 - [With every sealer down, a watch that was away for longer than the window cannot resume](bugs/watch-past-window-needs-a-sealer.md)
 - [After `kill -9` and a long absence, a resumed watch never reported the delete of a key that it had printed](bugs/watch-resume-keeps-deleted-key.md)
 - [Five minutes after the last root, a watch that names both of its epochs does not move](bugs/watch-stops-at-a-stale-root.md)
@@ -981,6 +1008,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Timings of f68a0087, and of its new features](last-timings.md)
 - [Closing batches as late as the cores allow](late-batches.md)
 - [Why reads were late on idle machines](late-reads.md)
+- [Leads that nobody has followed](leads.md)
 - [Each role at its least budget, with 8,192 shards](least-budgets.md)
 - [Reading the code against its libraries](library-review.md)
 - [Histories that the sealers cannot tell apart](look-alikes.md)

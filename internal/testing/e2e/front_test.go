@@ -225,7 +225,8 @@ func TestAPageCanReadTheRepliesOfNginxItself(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Access-Control-Allow-Origin", "*") }))
 	front := startNginx(t, [3]string{node.URL, node.URL, node.URL}).plain + httpwire.PathRoot
 	for _, exposed := range []string{"", "Retry-After"} {
-		reply := must(http.Get(front))
+		reply, err := http.Get(front)
+		Check(t, err)
 		reply.Body.Close()
 		if h := reply.Header; strings.Join(h.Values("Access-Control-Allow-Origin"), ",") != "*" || h.Get("Access-Control-Expose-Headers") != exposed {
 			t.Errorf("got %s with %v", reply.Status, h)

@@ -155,7 +155,7 @@ func TestFounding(t *testing.T) {
 		"two sealers cannot sync": {arrange: func(s *scene) { s.registers[sealers[1]], s.registers[sealers[2]] = nil, nil }, awaits: "1 more of the sealers sealer-2,sealer-3"},
 		"another is busy":         {arrange: func(s *scene) { s.stances[sealers[2]].Busy = true }, awaits: "the sealers to choose a leader"},
 		"the log is too short":    {arrange: func(s *scene) { s.registers[4].Mark.Index = 11 }, awaits: "a sealer whose disk has the log up to entry 11"},
-		"its own disk is empty":   {arrange: func(s *scene) { s.registers[4].Mark.Index, s.stances[sealers[0]].Kept = 11, wire.LogMark{} }, awaits: "sealer-2, since the disk of sealer-1 is empty; 'ready' on its machine says what it needs"},
+		"its own disk is empty":   {arrange: func(s *scene) { s.registers[4].Mark.Index, s.stances[sealers[0]].Kept = 11, wire.LogMark{} }, awaits: "sealer-2, or another whose disk has the log, since that of sealer-1 is empty; 'ready' on its machine says what it needs"},
 		"a node has a later root": {arrange: func(s *scene) { s.laterRoot = true }, awaits: "a sealer whose disk has the newest root that the nodes hold"},
 		"it turns out too short":  {arrange: func(s *scene) { at(s, founding.Preparing, func() { s.registers[1].Mark.Index = 11 }) }, awaits: "a sealer whose disk has the log up to entry 11", prepares: true},
 		"keepers miss the ballot": {arrange: func(s *scene) { at(s, founding.Preparing, func() { gone(s, 3, 4) }) }, awaits: "1 more of the keepers node-3,node-4", prepares: true},
