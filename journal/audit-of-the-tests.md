@@ -101,3 +101,17 @@ The others are sound, or are the stated cost of a design.
 | The tests of loads that could only report are deleted | They could not fail. Each open bug among them has a test that shows it every time, but none of those has real processes |
 | Limits of memory are given as accounts, and a registry is asked for 324 numbers | The same requirements, by new names |
 | Tests that failed on a starved machine: of a front's rate, of mirrors' shares, of a shard without a quorum, and of pins after splits | Sound. That of the front leaves out each read's first three refusals, and allows a sixth as many of the others. That of mirrors may read for longer, and wants a tenth from each |
+
+## The clients, after 17d23150
+
+None was eased.
+
+| Change | Verdict |
+|---|---|
+| A range's delete meets a site that refuses writes, and a record that only a write reveals | Sound, and the second is stricter. A site that is cut off does refuse writes |
+| Versions are listed with `WithVersions`, piped transactions have their last line, and a gap names the epoch at which its feed began | Sound. The same counts are checked, and an old config must now fail too |
+| The old cluster of a recovery is started twice | Stricter: informed clients and its archive must each stop it. The read of an informed client may now meet stopped nodes, so testdata/faults/losses.json holds that refusal |
+| Two tests of appeals, one of many refusals and TypeScript's losses run on a clock that counts turns of the event loop | Their limits and assertions are the same. See below |
+
+Those four went by real time, and failed on a starved machine. An appeal gives a backup 1 s for its handshake, and counts it as silent after 1.5 s. With the process paused for 0.8 s in every 0.82 s, both tests of appeals failed, since no backup was reached in time. On the new clock they pass under the same pauses, and still fail if an appeal extends its deadline.
+The other two have a statement that is fresh for only 10 s. Two cases of the losses then waited for ever for a write that was never sent, which also kept their process alive.

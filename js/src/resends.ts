@@ -7,19 +7,11 @@ import { claims, isHopeless, objects } from "./verdict.js";
 
 /** A node refuses at once, and decides only at a seal. So a repeat that is not refused within this time counts as answered. */
 const TRIAL_MS = 400;
+/** A write that is held back is offered again well within this time, unless it has ended. */
+const PLACE_MS = 2000;
 
 const mannerOf = ({ last, down }: Pending) => [last.outcome, last.reason, down].join();
 const showsDown = ({ last, down }: Pending) => last.reason === "no_quorum" || down === true;
-
-/** Returns one write of each shard in a random order, then a second of each, and so on. So one that stays down does not get every turn. */
-function byTurnsOfShards(repeats: readonly Pending[]): Pending[] {
-  const counts = new Map<string | undefined, number>();
-  return repeats.map((p) => {
-    const earlier = counts.get(p.failedAt) ?? 0;
-    counts.set(p.failedAt, earlier + 1);
-    return { p, turn: earlier + Math.random() };
-  }).sort((a, b) => a.turn - b.turn).map(({ p }) => p);
-}
 
 /** Says which writes may be sent again now. */
 export class Resends {
@@ -28,6 +20,9 @@ export class Resends {
   /** The repeats that the budget has paid for, and the timers of those that may yet be refused. */
   private readonly paid = new WeakSet<Pending>();
   private readonly trials = new Set<ReturnType<typeof setTimeout>>();
+  /** The shards that wait for a turn, longest first, each with when it last asked, and those that have one paid for. */
+  private readonly queue = new Map<string | undefined, number>();
+  private readonly turns = new Set<string | undefined>();
 
   constructor(private readonly budget: Budget) {}
 
@@ -62,23 +57,43 @@ export class Resends {
       // Another failure is news too, since a write that learns that its shard is down is refused sooner.
       return showsDown(p) || shard.manner === mannerOf(p);
     });
-    const count = repeats.length > 0 ? this.budget.take("repeat", together ? 1 : repeats.length) : 0;
+    const paid = this.pay(together ? repeats.slice(0, 1) : repeats);
+    const count = paid.size;
     if (count === 0) return repeats;
-    const ordered = together ? repeats : byTurnsOfShards(repeats);
-    const chosen = ordered.splice(0, together ? Infinity : count);
+    const chosen = together ? repeats : paid;
     for (const p of chosen) this.paid.add(p);
     const trial = setTimeout(() => {
       this.trials.delete(trial);
       this.budget.answered(count);
     }, TRIAL_MS).unref();
     this.trials.add(trial);
-    return ordered;
+    return together ? [] : repeats.filter((p) => !paid.has(p));
+  }
+
+  /** Returns the repeats that may go. The shards of all calls take turns, so one that stays down does not get them all by its many writes. */
+  private pay(repeats: readonly Pending[]): Set<Pending> {
+    if (repeats.length === 0) return new Set();
+    const now = performance.now();
+    for (const { failedAt } of repeats) if (!this.turns.has(failedAt)) this.queue.set(failedAt, now);
+    for (const [shard, askedAt] of this.queue) {
+      const waits = now - askedAt < PLACE_MS;
+      if (waits && this.budget.take("repeat") === 0) break;
+      if (waits) this.turns.add(shard);
+      this.queue.delete(shard);
+    }
+    const paid = new Set(repeats.filter(({ failedAt }) => this.turns.delete(failedAt)));
+    // Each is back in line at once, so that a lone write finds its next turn ready.
+    for (const { failedAt } of paid) this.queue.set(failedAt, now);
+    const rest = repeats.filter((p) => !paid.has(p));
+    for (const p of rest.slice(0, this.budget.take("repeat", rest.length))) paid.add(p);
+    return paid;
   }
 
   /** Forgets the shards that a new map has moved or divided. */
   follow(routes: Routes): void {
     const names = this.failing.size > 0 ? routes.names() : undefined;
     for (const name of this.failing.keys()) if (!names?.has(name)) this.failing.delete(name);
+    for (const name of this.turns) if (!names?.has(name ?? "")) this.turns.delete(name);
   }
 
   private endTrials(): void {

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { useTurnsAsTime } from "./support/clock.js";
 import { REPOSITORY } from "./support/files.js";
 import { RestoredLog, TestLog } from "./support/log.js";
 import { bytes, hash, withLength } from "./support/outcomes.js";
@@ -25,10 +26,11 @@ function savedAt(log, epoch) {
 }
 
 async function until(holds) {
-  while (!holds()) await sleep(10);
+  for (const end = Date.now() + 120_000; !holds(); await sleep(10)) assert.ok(Date.now() < end, `not in two minutes: ${holds}`);
 }
 
 async function run(t, c) {
+  useTurnsAsTime(t); // The new log has one statement, which is fresh for ten seconds.
   const log = new TestLog().seal(LAST_LOST + 1);
   const [next, lost] = [new RestoredLog(log, BASE), log.signedRoot()];
   const sent = { old: 0, next: 0 };
@@ -85,6 +87,6 @@ async function run(t, c) {
   assert.deepEqual([losses, lies], [c.losses, []]);
 }
 
-describe("losses", { concurrency: true }, () => {
-  for (const c of JSON.parse(readFileSync(join(REPOSITORY, "testdata", "faults", "losses.json"), "utf8"))) test(c.name, { timeout: 120_000 }, (t) => run(t, c));
+describe("losses", () => {
+  for (const c of JSON.parse(readFileSync(join(REPOSITORY, "testdata", "faults", "losses.json"), "utf8"))) test(c.name, (t) => run(t, c));
 });

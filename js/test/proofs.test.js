@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { buffer } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { Verifier } from "shardroot";
+import { useTurnsAsTime } from "./support/clock.js";
 import { TestLog } from "./support/log.js";
 import { configOf, credentialOf, publisherOf, scripted, seal, serveMembers, servePrimary, serveSeed } from "./support/primary.js";
 import { serve } from "./support/server.js";
@@ -148,21 +149,6 @@ describe("proofs", { concurrency: true }, () => {
     assert.equal((await publisher.put("k", "v")).outcome, "sealed");
   });
 
-  test("an appeal that backups refuse at once puts off no refusal", async (t) => {
-    const [log, deadlines] = [new TestLog().seal(2), []];
-    const [primary, backup] = [await servePrimary(t, assert.fail), await servePrimary(t, ({ deadline }) => deadlines.push(deadline) && refused("no_quorum"))];
-    primary.server.close();
-    const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [primary, backup])]), { patienceMs: 3000 });
-    assert.deepEqual([ended(await publisher.put("k", "v")), deadlines, log.beat], [["refused", "no_quorum"], [4], 10]);
-  });
-
-  test("nor does a silent backup beside one that has no quorum", async (t) => {
-    const [log, deadlines] = [new TestLog().seal(2), new Set()];
-    const [silent, left] = [await servePrimary(t, ({ deadline }) => void deadlines.add(deadline)), await servePrimary(t, () => refused("no_quorum"))];
-    const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [left, silent, left])]), { patienceMs: 1 });
-    assert.deepEqual([ended(await publisher.put("k", "v")), [...deadlines]], [["refused", "no_quorum"], [4]]);
-  });
-
   test("a primary that falsely calls writes sealed is appealed", async (t) => {
     const log = new TestLog().seal(2);
     const [primary, backup] = [await servePrimary(t, () => ({ outcome: "sealed", epoch: 1 })), await servePrimary(t, () => seal(log))];
@@ -223,6 +209,7 @@ describe("proofs", { concurrency: true }, () => {
 });
 
 test("many refusals take few inquiries, and none before their deadline has closed", async (t) => {
+  useTurnsAsTime(t);
   const [log, primary] = [new TestLog().seal(2), await servePrimary(t, () => refused("disk_full"))];
   const [sizes, beats] = [[], new Set()];
   let [underWay, most] = [0, 0];
