@@ -87,7 +87,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (811)
+## Bugs: fixed (814)
 
 ### Lost data
 
@@ -313,12 +313,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A liar that was a config's only seed or front could make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [`export` mended an old export, and reported it as a new backup](bugs/mended-export-passes-for-new.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
+- [A copy that went on from files with `--into` or a pipe lacked a file that was never imported](bugs/missed-file-then-into.md)
 - [`import --encoding` garbled the lines that were in UTF-8](bugs/named-encoding-garbles-utf8.md)
 - [A restarted node reported a root age of -9.2e9 s, which silenced the alert](bugs/negative-root-age-silences-the-alert.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
 - [A reader with a config from before keep-history listed versions as records](bugs/old-config-lists-versions.md)
 - [In a small registry, old disks on all sealers and one emptied node could give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
+- [A state from a backup spoiled a copy that was kept by files](bugs/older-state-spoils-a-copy-by-file.md)
 - [A watch whose state was put back from a backup left a wrong copy](bugs/older-state-spoils-a-copy.md)
 - [A maintenance page counted as a forged proof, and ended a watch](bugs/proxy-replies-pass-for-a-nodes.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
@@ -661,6 +663,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An interrupted keep-history did not say that it had taken effect](bugs/interrupted-keep-history-says-nothing.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [After a replacement, sealers with old disks took keepers that answered for silent ones](bugs/keepers-that-answer-count-as-silent.md)
+- [An import refused files of a watch that the last release took](bugs/kept-files-cannot-mend-a-copy.md)
 - [On a slow machine, some of 300 writes under a kept prefix ended `refused` with no fault](bugs/kept-writes-spend-patience-in-a-queue.md)
 - [A list with CR line ends and one LF was read as one key](bugs/key-list-with-mixed-line-ends.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)

@@ -9,6 +9,7 @@ Test: `TestInputThatWasCutOffIsNotTakenForWhole`
 **Cause.** Editors and many programs leave out a file's last line end, and RFC 4180 allows that. So its absence was taken for no sign.
 
 **What is fixed.** Before it seals such a last value, `import` reads the key. If the value is a proper start of the stored one, or the read fails, the row is a bad line, whose message asks for a line end. So a fragment no longer replaces the value that it was cut from.
+A value whose quotes are closed is whole, unless the stored one goes on with a quote.
 A cut inside quotes, a character, a pair of hex digits or a JSON object was already an error, and so was any such row from a pipe.
 
 **What cannot be fixed.** If the key is new, or its value is changing, the cut file is byte for byte a whole file that someone else saved, and the registry is in the same state for both. No program can seal the one and refuse the other.

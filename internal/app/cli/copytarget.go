@@ -157,7 +157,7 @@ func (t *copyTarget) followWatches(ctx context.Context, options *importer.Option
 			return nil, t.advise(err, offer.AtEnd)
 		}
 		if r.Unchecked {
-			t.app.warn("warning: this output goes on from epoch %d, and no bookmark in %s shows whether the copy has the changes before", offer.AtEnd-1, t.confirmer.Folder)
+			t.app.warn("warning: this output goes on from an earlier run's, and no bookmark in %s shows whether the copy has that", t.confirmer.Folder)
 		} else if r.Unreachable != nil && offer.File != "" {
 			t.app.warn("warning: %v. If this import is killed or fails, the next one stops, and says what to watch again. Use watch --into, which goes on by itself", r.Unreachable)
 		}

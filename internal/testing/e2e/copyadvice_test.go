@@ -48,6 +48,16 @@ func (c copier) want(text, flags, way string) string {
 	return string(out)
 }
 
+// wantImport is want for the import of a file.
+func (c copier) wantImport(text, file string) {
+	c.Helper()
+	cmd := exec.CommandContext(c.Context(), cmp.Or(c.program, Binary(c)), "--config", c.to, "import", filepath.Join(c.dir, file))
+	cmd.Env = append(os.Environ(), "HOME="+c.dir)
+	if out, err := cmd.CombinedOutput(); (err == nil) != (text == "") || !strings.Contains(string(out), text) {
+		c.Fatalf("%s: got %v and %s, want %q", file, err, out, text)
+	}
+}
+
 func (c copier) differs() error {
 	to := &Cluster{Client: Open(c, c.to)}
 	got, want := watchedAt(c.T, to.Client, putText(c.T, to, "other", "")), watchedAt(c.T, c.from.Client, putText(c.T, c.from, "other", ""))
@@ -163,11 +173,7 @@ func TestNoOtherUseOfAStateLeavesACopyShort(t *testing.T) {
 		empty.want("", "--initial --state state --json", ">day"+day)
 	}
 	for _, step := range []struct{ file, want string }{{"day1", ""}, {"day3", "import that first"}, {"day2", ""}, {"day2", ""}, {"day3", ""}} {
-		cmd := exec.CommandContext(t.Context(), Binary(t), "--config", empty.to, "import", filepath.Join(empty.dir, step.file))
-		cmd.Env = append(os.Environ(), "HOME="+empty.dir)
-		if out, err := cmd.CombinedOutput(); (err == nil) != (step.want == "") || !strings.Contains(string(out), step.want) {
-			t.Fatalf("%s: got %v and %s, want %q", step.file, err, out, step.want)
-		}
+		empty.wantImport(step.want, step.file)
 	}
 	Check(t, empty.differs())
 }

@@ -44,7 +44,7 @@ func TestInputThatWasCutOffIsNotTakenForWhole(t *testing.T) {
 			row  string
 			code int
 			then string
-		}{{"2500", 0, "2500"}, {"25", 1, "2500"}, {"", 1, "2500"}, {"2500", 0, "2500"}, {"25\n", 0, "25"}, {"3", 0, "3"}} {
+		}{{"2500", 0, "2500"}, {"25", 1, "2500"}, {"", 1, "2500"}, {"2500", 0, "2500"}, {"25\n", 0, "25"}, {`"2"`, 0, "2"}, {`"2""x"`, 0, `2"x`}, {`"2"`, 1, `2"x`}, {"3", 0, "3"}} {
 			Check(t, os.WriteFile(path, []byte("key,value\nprice/a,1\nprice/b,"+try.row), 0o600))
 			epoch := sh.last(t, try.code, "import", path).text("epoch")
 			sh.last(t, 0, "get", "price/b", "--epoch", epoch).want(t, "value", try.then)

@@ -236,7 +236,7 @@ func (s *tableSource) Next() (Record, error) {
 		record, bad := newRecord(r.line, s.key.of(r.cells), s.value.of(r.cells))
 		if bad != nil || !r.unended || len(r.cells) != s.value.index+1 || s.stored == nil {
 			return record, bad
-		} else if err = s.checkWhole(record); err == nil {
+		} else if err = s.checkWhole(record, strings.HasSuffix(r.text, `"`) && !bytes.HasSuffix(record.Value, []byte(`"`))); err == nil {
 			return record, nil
 		}
 	}
@@ -244,12 +244,12 @@ func (s *tableSource) Next() (Record, error) {
 }
 
 // checkWhole returns nil unless a value that ends the file may be a fragment of the one that it would replace.
-// Editors leave out the last line end, so that alone shows no cut.
-func (s *tableSource) checkWhole(r Record) error {
+// Editors leave out the last line end, so that alone shows no cut. A quote that closes the value may be the first of a pair.
+func (s *tableSource) checkWhole(r Record, closed bool) error {
 	switch stored, err := s.stored(r.Key); {
 	case err != nil:
 		return fmt.Errorf("the file ends without a line end, so it may have been cut short, and the key's value could not be compared (%w); if it is whole, add a line end", err)
-	case len(stored) > len(r.Value) && bytes.HasPrefix(stored, r.Value):
+	case len(stored) > len(r.Value) && bytes.HasPrefix(stored, r.Value) && (!closed || stored[len(r.Value)] == '"'):
 		return errors.New("the file ends without a line end and with only the start of the value that the key has, so it may have been cut short; if it is whole, add a line end")
 	}
 	return nil

@@ -60,6 +60,8 @@ type Offer struct {
 	// Source, and Resumes says that the state is not new.
 	OfFiles bool `json:"of_files,omitempty"`
 	Resumes bool `json:"resumes,omitempty"`
+	// AfterFiles says that the state had runs before it got its feed, which may have been printed to files.
+	AfterFiles bool `json:"after_files,omitempty"`
 
 	stateless bool // no later run will have this feed
 }

@@ -15,6 +15,7 @@ type feed struct {
 	// Release 17d23150 wrote none of the rest.
 	leapEnd, beginEnd uint64
 	mark              string
+	afterFiles        bool
 }
 
 func (f *feed) Walk(c *codec.C) {
@@ -27,6 +28,7 @@ func (f *feed) Walk(c *codec.C) {
 	codec.Uint(c, &f.leapEnd)
 	codec.Uint(c, &f.beginEnd)
 	c.String(&f.mark)
+	c.Bool(&f.afterFiles)
 }
 
 // after returns the feed once the state has passed some steps, and a reader has confirmed a mark, which may be zero.

@@ -87,13 +87,13 @@ func (m *mark) moveTo(end, copyEpoch uint64) {
 	m.seals = slices.Delete(m.seals, least, least+1)
 }
 
-// keptEnd returns the end of the steps that are known to have outlasted a recovery of the copy, and whether that has lost any.
-func (m *mark) keptEnd(isLost func(copyEpoch uint64) bool) (end uint64, lost bool) {
-	for _, s := range m.seals {
-		if isLost(s.copyEpoch) {
-			return end, true
-		}
-		end = s.end
+// dropLost goes back to the steps that are known to have outlasted a recovery of the copy. It reports whether that has lost any.
+func (m *mark) dropLost(isLost func(copyEpoch uint64) bool) bool {
+	kept := slices.IndexFunc(m.seals, func(s seal) bool { return isLost(s.copyEpoch) })
+	if kept < 0 {
+		return false
+	} else if m.end, m.seals = 0, m.seals[:kept]; kept > 0 {
+		m.end = m.seals[kept-1].end
 	}
-	return m.end, false
+	return true
 }

@@ -327,8 +327,9 @@ func TestAMarkStaysSmallAndKnowsItsPastMoreCloselyTheNewerThatIs(t *testing.T) {
 	m = f.readBookmark()
 	for lost := uint64(1); lost < steps/4; lost *= 3 {
 		base := 5*verify.LogEpochs + steps - lost
-		if end, isLost := m.keptEnd(func(epoch uint64) bool { return epoch > base }); !isLost || end > base || base-end > 3*lost {
-			t.Errorf("after the loss of %d steps, it goes back by %d more (%v)", lost, base-end, isLost)
+		kept := m
+		if isLost := kept.dropLost(func(epoch uint64) bool { return epoch > base }); !isLost || kept.end > base || base-kept.end > 3*lost {
+			t.Errorf("after the loss of %d steps, it goes back by %d more (%v)", lost, base-kept.end, isLost)
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (o *Output) nameFeed() error {
 	if f.name != "" {
 		return nil
 	} else if f.name = rand.Text(); f.into == "" {
-		f.beginEnd = o.atEnd()
+		f.beginEnd, f.afterFiles = o.atEnd(), !o.isNew
 	}
 	return o.log.setFeed(f)
 }
@@ -149,6 +149,7 @@ func (o *Output) offer(run Run) Offer {
 	offer := Offer{
 		Run: o.run, Repeats: run.Repeats, Source: run.Source, CatchUp: run.CatchUp, AtEnd: o.atEnd(), ReachedEnd: o.log.state.Signed.Epoch + 1,
 		Feed: f.name, ChangedEnd: f.changedEnd, UnconfirmedEnd: f.unconfirmedEnd, LeapEnd: f.leapEnd, BeginEnd: f.beginEnd, Mark: []byte(f.mark),
+		AfterFiles: f.afterFiles,
 	}
 	if offer.AtEnd == 0 {
 		offer.Spans = run.Spans[:min(len(run.Spans), maxOfferedSpans)]

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -64,6 +63,7 @@ type Registration struct {
 	feed        *reading
 	file        confirmations // it may have no File
 	run, source string
+	ofFile      bool // no watch waits for it, and its input can be read again
 	// The next step is from the epoch before atEnd. Those before checkedEnd are repeats of steps that have fitted the copy.
 	atEnd, checkedEnd uint64
 }
@@ -109,7 +109,7 @@ func (r *Registration) begin(path string) error {
 func (r *Registration) resume(ctx context.Context, offer Offer) error {
 	c := r.owner
 	c.mu.Lock()
-	r.feed, r.atEnd, r.source = c.reading[offer.Feed], offer.AtEnd, offer.Source
+	r.feed, r.atEnd, r.source, r.ofFile = c.reading[offer.Feed], offer.AtEnd, offer.Source, offer.File == ""
 	c.mu.Unlock()
 	if r.feed == nil {
 		return r.open(ctx, offer)
@@ -118,7 +118,7 @@ func (r *Registration) resume(ctx context.Context, offer Offer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.checkedEnd = r.feed.readEnd; r.feed.readEnd < offer.neededEnd() {
-		return c.stopAt(offer, &r.feed.mark, r.feed.end, false)
+		return c.stopAt(offer, &r.feed.mark, false)
 	}
 	return nil
 }
@@ -143,14 +143,16 @@ func (r *Registration) open(ctx context.Context, offer Offer) (err error) {
 	}
 	c.reading[offer.Feed], r.feed = f, f
 	c.mu.Unlock()
-	m, latest := r.lastMark(offer), uint64(0)
+	m, latest := r.lastMark(&offer), uint64(0)
 	if offer.Feed != "" {
 		if latest, err = c.Copy.Latest(ctx, m.copyEpoch()); err != nil {
 			return err
 		}
 	}
-	if end, lost := m.keptEnd(c.Copy.IsLost); lost || end < offer.neededEnd() {
-		return c.stopAt(offer, &m, end, lost)
+	// Files that are imported again bring back what the copy has lost, if they begin where it is whole.
+	lost := m.dropLost(c.Copy.IsLost)
+	if m.end < offer.neededEnd() || lost && (!r.ofFile || m.end < max(offer.AtEnd, 1)) {
+		return c.stopAt(offer, &m, lost)
 	}
 	if m.run == "" && offer.AtEnd == 0 && len(offer.Spans) > 0 && !offer.OfFiles {
 		if err := c.checkEmptied(ctx, offer, latest); err != nil {
@@ -158,7 +160,7 @@ func (r *Registration) open(ctx context.Context, offer Offer) (err error) {
 		}
 	}
 	// A state that was put back from a backup does not know what later runs have sent. A file that is read again is no such state.
-	if offer.File != "" && m.run != r.run && offer.ReachedEnd > 0 && m.changedEnd > offer.ReachedEnd {
+	if !r.ofFile && m.run != r.run && offer.ReachedEnd > 0 && m.changedEnd > offer.ReachedEnd {
 		m.owedEnd, m.changedEnd = max(m.owedEnd, m.changedEnd), offer.ReachedEnd
 		m.moveTo(min(m.end, offer.ReachedEnd), latest)
 	}
@@ -174,35 +176,40 @@ func (r *Registration) open(ctx context.Context, offer Offer) (err error) {
 	return f.save(true)
 }
 
-// lastMark returns what is known of the copy as a run begins.
-func (r *Registration) lastMark(offer Offer) mark {
+// lastMark returns what is known of the copy as a run begins. It may add to the changes that the offer has passed.
+func (r *Registration) lastMark(offer *Offer) mark {
 	c, own, carried := r.owner, r.feed.bookmark.readBookmark(), parseMark(offer.Mark)
 	if offer.OfFiles && !offer.Resumes {
 		own = mark{}
 	}
 	// The confirmations may have come from another copy's reader.
-	switch {
+	switch files := c.markOfFiles(offer); {
 	case carried.target == idOf(c.Target) && (own.run == "" || own.end < min(offer.ChangedEnd, carried.end)):
 		return carried
 	case own.run != "":
 		return own
 	case offer.Resumes:
-		r.Unchecked = true
+		r.Unchecked = offer.AtEnd > 0
 		return mark{end: offer.AtEnd}
 	case offer.ChangedEnd > 0 && offer.UnconfirmedEnd == 0 && len(offer.Mark) == 0 && r.Unreachable == nil:
 		return mark{end: offer.ChangedEnd} // A reader of release 17d23150 has confirmed them all.
+	case files.run != "":
+		offer.ChangedEnd = max(offer.ChangedEnd, offer.BeginEnd) // The state does not know which of those had changes.
+		return files
+	case offer.ChangedEnd > 0 && len(offer.Mark) == 0 && r.ofFile && len(c.gapsOf(offer.Source)) == 0:
+		r.Unchecked = true // The output has gone through a pipe into a file, as with tee.
+		return mark{end: max(offer.AtEnd, offer.ChangedEnd)}
 	}
 	return c.markOfGap(offer.Source, offer.BeginEnd)
 }
 
-// stopAt returns the error for a copy that has the steps before end, and may have some of the later ones.
-func (c *Confirmer) stopAt(offer Offer, m *mark, end uint64, lost bool) error {
-	g := mark{end: end, owedEnd: max(offer.neededEnd(), m.changedEnd, m.owedEnd)}
-	g.seals = slices.DeleteFunc(slices.Clone(m.seals), func(s seal) bool { return s.end > end })
+// stopAt returns the error for a copy that has the steps of a mark, and may have some of the later ones.
+func (c *Confirmer) stopAt(offer Offer, m *mark, lost bool) error {
+	g := mark{end: m.end, owedEnd: max(offer.neededEnd(), m.changedEnd, m.owedEnd), seals: m.seals}
 	if offer.Repeats {
 		g.owedEnd = max(g.owedEnd, offer.ReachedEnd)
 	}
-	return errors.Join(&GapError{Changed: max(offer.neededEnd(), 1) - 1, End: end, Lost: lost}, c.noteGap(offer.Source, g))
+	return errors.Join(&GapError{Changed: max(offer.neededEnd(), 1) - 1, End: m.end, Lost: lost}, c.noteGap(offer.Source, g))
 }
 
 func (r *Registration) passedOver() error {
@@ -247,7 +254,7 @@ func (c *Confirmer) Close() {
 		_ = f.Close() // A confirmation that is lost costs only time.
 	}
 	for _, f := range c.reading {
-		_ = f.bookmark.Close() // It was synced.
+		_, _ = f.bookmark.Sync(), f.bookmark.Close() // If that fails, a file may have to be imported again.
 	}
 }
 
@@ -284,7 +291,9 @@ func (r *Registration) Admit(epoch uint64, changes bool) error {
 	r.owner.mu.Lock()
 	defer r.owner.mu.Unlock()
 	f := r.feed
-	if epoch > r.atEnd && r.atEnd < f.owedEnd && epoch >= r.checkedEnd {
+	// Steps that are read again end at the last that was sent. One that passes over it is from a state that was put back.
+	putBack := 0 < r.atEnd && r.atEnd < f.changedEnd && f.changedEnd <= epoch
+	if putBack || epoch > r.atEnd && r.atEnd < f.owedEnd && epoch >= r.checkedEnd {
 		return r.passedOver()
 	}
 	if r.atEnd, f.readEnd = epoch+1, epoch+1; !changes || epoch < f.changedEnd {
@@ -307,7 +316,7 @@ func (r *Registration) Confirm(epoch uint64) error {
 	f.run = r.run
 	f.moveTo(epoch+1, written)
 	// A bookmark that a crash left behind the watch would show a gap where there is none.
-	if err := f.save(true); err != nil {
+	if err := f.save(!r.ofFile); err != nil {
 		return err
 	}
 	return r.tellWatch(&f.mark)
