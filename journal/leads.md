@@ -45,3 +45,13 @@ Nobody tried these:
 - Kept prefixes in era 1, one ceremony for two registries, and a large charter.
 - `restore --fill-from` with seams among versions, and power cuts of an archive with a real bucket.
 - Witnesses in TypeScript and C, and a recovery after an upgrade from 4e21f80 or bcc03b26.
+
+## The clients and copies
+
+- Behind a front, a watch of 250 idle names made 41 requests in 12 epochs, where the manual says about one each. The wait for the next epoch is hedged. Not hedging would delay the turn from a silent node.
+- Two outputs of `range --json` in one pipe hide each other's cut, if the first lacks `starts_range` and has its last line. Counting in order would refuse sorted output.
+- A watch's file without changes must be imported too, since its state does not say that it had none.
+- The model of copies has no way by files, and no change from one way to another. Three bugs were found there by hand.
+- A piped watch of release 17d23150 cannot read the confirmations of today's `import`. The copy stayed exact, but the next run repeated its steps and waited a minute.
+- A publisher's config lacks a prefix that is kept later, so its `delete --prefix` there took 19 s in place of 2 s.
+- The other scripted tests of TypeScript's publisher go by real time, and need a statement that is at most 10 s old.
