@@ -182,7 +182,7 @@ func (r *round) overrun(s *shard, usual usualLoad) bool {
 	if s.servedEpochs++; len(s.Caches) == 0 {
 		return s.heat.Overrun > 0 && !usual.explains(s.heat)
 	}
-	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Caches) && !(usual.full && usual.explains(s.heat))
+	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Caches) && (!usual.full || !usual.explains(s.heat))
 }
 
 // servers returns the nodes among which the shard's reads may be divided.

@@ -41,12 +41,22 @@ type Gate struct {
 	// The shares that all reads keep, that they must be within for low priority to count for nothing, and that it keeps.
 	kept, lesser, lowest account
 	paidAt               time.Duration
-	gotAt, processCPU    time.Duration
-	counted              time.Duration // what reads and Batch and Vital jobs had used by then
-	got                  float64       // the cores that the process has lately had, or while it is pressed, that those have
+	gotAt                time.Duration
+	// These are of the whole process, and of its reads and its Batch and Vital jobs.
+	got, counted usage
 
 	// These are for the caller of Crowded.
 	crowdedAt, chargedThen, cpuThen time.Duration
+}
+
+// A usage has the cores that some work has lately had.
+type usage struct {
+	cpu   time.Duration // in all
+	cores float64
+}
+
+func (u *usage) follow(cpu, elapsed time.Duration) {
+	u.cpu, u.cores = cpu, (u.cores*float64(4*weighGap)+float64(cpu-u.cpu))/float64(4*weighGap+elapsed)
 }
 
 // A tally has the time that some reads have taken.
@@ -63,7 +73,7 @@ type account struct {
 }
 
 func (g *Gate) open(s *Scheduler, slack time.Duration) {
-	g.s, g.slack, g.processCPU = s, slack, s.processCPU()
+	g.s, g.slack, g.got.cpu = s, slack, s.processCPU()
 	g.openUntil.Store(int64(Never))
 }
 
@@ -239,30 +249,25 @@ func (g *Gate) look(now time.Duration) {
 		s.weigh(now)
 	}
 	if elapsed := now - g.gotAt; elapsed >= weighGap {
-		cpu, counted := s.processCPU(), s.cpu[machine.Batch]+s.cpu[machine.Vital]+time.Duration(g.all.charged.Load())
-		used := cpu - g.processCPU
-		if s.turns.pressed {
-			// The rest is the overhead of both, in the loop, the kernel and the collector, and must not all come out of the jobs' share.
-			used = counted - g.counted
-		}
-		g.got = (g.got*float64(4*weighGap) + float64(used)) / float64(4*weighGap+elapsed)
-		g.gotAt, g.processCPU, g.counted = now, cpu, counted
+		g.got.follow(s.processCPU(), elapsed)
+		g.counted.follow(s.cpu[machine.Batch]+s.cpu[machine.Vital]+time.Duration(g.all.charged.Load()), elapsed)
+		g.gotAt = now
 	}
 	// Jobs that wait for a core take all that the process can get, which is less than its cores if it shares them.
-	var got float64
-	switch {
-	case s.turns.Lag() <= g.slack:
-	case s.turns.pressed:
-		got = max(g.got, leastCounted*float64(s.cores))
-	default:
-		got = max(g.got, leastGot*float64(s.cores))
+	var got, divided float64
+	if s.turns.Lag() > g.slack {
+		got = max(g.got.cores, leastGot*float64(s.cores))
+		// What is not counted is the overhead of both, in the loop, the kernel and the collector. It must not all come out of the jobs' share.
+		if divided = got; s.turns.pressed {
+			divided = max(g.counted.cores, leastCounted*float64(s.cores))
+		}
 	}
 	wanted, vital := s.turns.Wanted(), min(len(s.turns.running[machine.Vital]), s.cores)
-	free := float64(s.cores-wanted) / float64(s.cores)
-	share := (vitalShare*float64(vital) + batchShare*float64(wanted-vital)) / float64(s.cores)
-	g.kept.settle(&g.all, now-g.paidAt, got*(free+share))
-	g.lesser.settle(&g.all, now-g.paidAt, got*(free+share/2))
-	g.lowest.settle(&g.low, now-g.paidAt, got*leastLowShare)
+	free := got * float64(s.cores-wanted) / float64(s.cores)
+	share := divided * (vitalShare*float64(vital) + batchShare*float64(wanted-vital)) / float64(s.cores)
+	g.kept.settle(&g.all, now-g.paidAt, free+share)
+	g.lesser.settle(&g.all, now-g.paidAt, free+share/2)
+	g.lowest.settle(&g.low, now-g.paidAt, divided*leastLowShare)
 	g.paidAt = now
 	g.holding.Store(got > 0)
 	g.tight.Store(g.lesser.debt > 0)

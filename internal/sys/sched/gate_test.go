@@ -31,7 +31,7 @@ func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Dur
 		var charged, refusals atomic.Int64
 		var mu sync.Mutex
 		s := New(f.cores, slack)
-		s.processCPU, s.gate.processCPU = func() time.Duration { return scale(s.now(), f.got) }, 0
+		s.processCPU, s.gate.got.cpu = func() time.Duration { return scale(s.now(), f.got) }, 0
 		for range f.jobs {
 			s.Starve(f.class)
 		}
@@ -93,7 +93,7 @@ func TestAFloodOfLowPriorityDelaysNoOtherRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, length = 200 * time.Microsecond, 5 * time.Second
 		s := New(1, 0)
-		s.processCPU, s.gate.processCPU = s.now, 0
+		s.processCPU, s.gate.got.cpu = s.now, 0
 		s.Starve(machine.Batch)
 		time.Sleep(time.Minute)
 		g, end := s.Gate(), s.now()+length
@@ -146,8 +146,8 @@ func TestCPUThatTheProcessUsedBeforeIsNoShareOfReads(t *testing.T) {
 		s.processCPU = func() time.Duration { return before }
 		s.Starve(machine.Batch)
 		time.Sleep(weighGap)
-		if s.Gate().Holding(); s.gate.got > 0 {
-			t.Errorf("a process that has done nothing since is taken to get %.1f cores", s.gate.got)
+		if s.Gate().Holding(); s.gate.got.cores > 0 {
+			t.Errorf("a process that has done nothing since is taken to get %.1f cores", s.gate.got.cores)
 		}
 	})
 }

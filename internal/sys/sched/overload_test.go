@@ -32,7 +32,7 @@ func (n node) run() (writes, reads float64) {
 	var offered, asked float64
 	var job *Turn
 	s := New(1, interval/8)
-	s.processCPU, s.gate.processCPU = func() time.Duration { return cpu }, 0
+	s.processCPU, s.gate.got.cpu = func() time.Duration { return cpu }, 0
 	a := pace.NewAllowance(pace.Means{Interval: interval, Cores: 1, Memory: memory.Fixed(1 << 28), BatchBytes: 1 << 20})
 	batch, open, refunds, yields := 0, 0, map[time.Duration]int{}, true
 	for now := step; now <= length; now += step {
