@@ -3,3 +3,70 @@
 ## The problem
 
 Past its peak, a registry sealed a fifth of what 3a833e14 did, and stayed down after the load had dropped. `scripts/overload.sh` shows it in about a minute.
+
+It puts eight one-core nodes with 16 shards on two cores. One publisher offers 14,000 writes and 3,500 reads a second, which is about their peak, and a second adds twice as much.
+Of the first, about 12,300 are sealed and the rest superseded.
+
+**All the runs here are single, on a machine with a load of 100 to 260 on its other 28 cores.** Its host took up to a fifth of the time, and the speed of our cores varied twofold.
+From the ninth run on, the data was in memory, since an fsync took 230 ms. So a difference of under a third shows nothing.
+
+## Each change
+
+The shares are of all the samples of `perf` on the two cores. Each run of the first five had 30 s of overload, and the later ones 20 s. The rate is that of the second half.
+
+| Run | Program | Before | Sealed in the overload | Shards with caches | Batches, caches, reads, % |
+|--:|---|--:|--:|--:|---|
+| 0 | 17d23150, with unrelated fixes | 12,300 | 2,800 | 16 | 9, 33, 32 |
+| 1 | A first rule for the planner | 12,400 | 2,100 | 4 | 9, 9, 50 |
+| 2 | And the client's two changes | 11,300 | 3,800 | 8 | 11, 12, 48 |
+| 3 | And reads share only what they and the jobs use, always | 12,300 | 5,100 | 12 | 16, 26, 26 |
+| 4 | And the lag is always forgotten slowly, and caches search less | **7,500** | 5,900 | 3 | 22, 8, 29 |
+| 5 | And the planner's final rule | **8,000** | 6,400 | 3 | 19, 17, 28 |
+| 6 | Planner, caches and client, with the old gate | 12,600 | 1,800 | 2 | 7, 0, 64 |
+| 7 | As 6, with the gate of 3. The disk stalled | **5,400** | 11,100 | 6 | 16, 16, 28 |
+| 8 | As 7, forgetting four times as slowly as before | **8,100** | 9,200 | 2 | 18, 13, 27 |
+| 9 | **As 6, with both changes of the gate, but only while senders wait** | 12,300 | **11,200** | 0 | 19, 0, 49 |
+| 10 | As 9, and reads are held between jobs too | 12,200 | 10,500 | 2 | 20, 9, 35 |
+| 11 | As 9, with the old least share of 10% and not 3% | 12,600 | 8,900 | 0 | |
+| 12 | As 9, without the client's changes | **7,300** | 7,000 | 4 | 17, 15, 27 |
+| 13 | As 9, with the lag forgotten as quickly as before | 10,000 | 6,500 | 3 | 16, 8, 40 |
+
+**The gate is the cause.** With everything else mended, run 6 was the worst of all. Fewer caches only left more of the cores to the reads.
+
+- **It saw about two thirds of what a read costs,** and gave that 60% of all that the process used. So it held next to nothing back.
+- **It forgot the lag 16 times as fast as time passed.** Flow control fits the window to the speed of the jobs, so starved jobs get small batches, and rest between them. A rest of 6% of the time wiped out all their lag.
+
+Now, while a node is **pressed**, the reads' share is one of what they and the jobs use. Whatever neither is charged for then falls on both. A read that is undercharged takes more than its share, but can never take all,
+since reads earn their time only as the jobs get theirs. A rest makes up only for its own length. A node is pressed if senders have filled its window within an epoch, or its batches are behind.
+
+**Caches came next,** at up to a third of the cores. The searches on the loop were 16% in run 0. We did not time their fix by itself. The gauge's rule for pressed nodes came after run 13, since runs 5, 7 and 12 got caches
+in their first seconds, at 160 to 470 reads a second. No machine had yet reported that it was full.
+
+**The client's changes** show only in runs 2 and 12, which are within the noise. Backups still spent 4 to 9% on leaves. We did not run the two apart.
+
+## Wrong guesses
+
+**The window was not at fault.** We expected late batches to shrink it in `Speed.Finished`. But the limit that nodes showed, 280 writes a second, was simply the speed of jobs that had a tenth of the process.
+It came back with their share, so `Speed` is unchanged.
+
+**The stricter gate cannot always apply.** On shared cores no job gets 60% of one, so the lag is always there. In runs 4, 5 and 8, reads were held back under a load that the cores could carry, and stayed so.
+
+**The mean of the nodes' reads is no measure of an ordinary shard.** It came from the last epoch, so it missed a surge, and it fell as reads were held back. Runs 1 to 4 had it.
+The median now takes in the newest heat, and has a floor while machines are full.
+
+**The first pressed gate also held reads between jobs,** to what they had lately used. With three nodes and 128 shards on two cores, reads then got about as much as the batches in place of half as much again, and a quarter to two fifths failed.
+Free cores are now counted as they always were.
+
+## The model
+
+`internal/sys/sched/overload_test.go` closes the loop between the real gate and the real flow control, on a modelled core. A write costs 40 us in jobs and 50 outside them, and a read 190, of which 120 are charged. Those are round figures from the profiles above.
+At three times the peak it seals 0.63 of the peak without the fix, and at least 0.9 with it. That is a loss, but not the whole collapse, since the model has no caches and no fixed cost for a batch.
+**The simulation of whole registries still has no gate, and its reads and caches still take no time.**
+
+## What is left
+
+- **Reads that cannot be served in time mostly wait in the client,** which has only a few requests on their way to a node. So they are late, and fail after seconds. They cost the node nothing meanwhile, but they are not refused at once.
+- **On a node that leads few shards, all count as hot,** and their reads give way. They are refused as `unavailable`, and go to backups. A read then costs about 390 us in all.
+- The jobs of caches are `Vital`, so they earn the reads time, and are not charged to them.
+- Hedges and appeals are unchanged. Hedges already have a budget, and a node had three appeals in the run in which we looked.
+- Under a load that is itself the peak, the reads' backlog outlasted the 15 s that the script watches.
