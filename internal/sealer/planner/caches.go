@@ -78,7 +78,7 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 	usual := r.usualLoad(heat)
 	for _, s := range r.shards {
 		now := state.Shard(s.Shard.Shard)
-		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached || usual.explains(heat[now.Shard]) {
+		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached || usual.explains(heat[now.Shard]) || usual.ordinary(s.reads) {
 			continue
 		}
 		s.Shard, s.heat, s.strain, s.cachesDue = now, heat[now.Shard], 1, state.Epoch+1
@@ -180,7 +180,7 @@ func (r *round) membersCapacity(s *shard) (capacity float64) {
 // Without caches they may all be asking the primary.
 func (r *round) overrun(s *shard, usual usualLoad) bool {
 	if s.servedEpochs++; len(s.Caches) == 0 {
-		return s.heat.Overrun > 0 && !usual.explains(s.heat)
+		return s.heat.Overrun > 0 && !usual.explains(s.heat) && !usual.ordinary(s.reads)
 	}
 	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Caches) && (!usual.full || !usual.explains(s.heat))
 }
@@ -214,7 +214,7 @@ func (r *round) markSurges() {
 // trimCaches dismisses the caches that are of no more use, and returns what the shard's other nodes carry.
 func (r *round) trimCaches(s *shard, usual usualLoad) (capacity float64) {
 	all, need := r.membersCapacity(s), max(headroom*s.demand(), r.easyRoom(s))
-	ordinary := usual.full && headroom*s.counted() <= surge*usual.reads
+	ordinary := usual.ordinary(s.counted())
 	if ordinary { // Its holders would be as busy without it.
 		need = 0
 	}

@@ -247,6 +247,7 @@ func overloadedWorld(t *testing.T, busyPercent uint8, some, first uint32) *world
 		w.loads[i].Reads = uint64(float64(some) * testInterval.Seconds())
 	}
 	w.run(2 * settleEpochs)
+	w.loads[0].Reads = uint64(float64(first) * testInterval.Seconds())
 	w.heat = func(p wire.Peer) []wire.Heat {
 		for _, s := range w.used() {
 			if s.Shard == 0 && s.Primary == p {
@@ -289,12 +290,22 @@ func TestOnlyAShardThatStandsOutGetsCachesWhenAllNodesAreOverrun(t *testing.T) {
 	}
 }
 
+func TestABurstOfHeldBackReadersBringsNoCachesToFullMachines(t *testing.T) {
+	t.Parallel()
+	w := overloadedWorld(t, 100, 200, 5000)
+	w.loads[0].Reads = w.loads[1].Reads
+	if w.run(2); len(cachedShards(w)) > 0 {
+		t.Errorf("the shards %v have caches", cachedShards(w))
+	}
+}
+
 func TestAShardThatHasCooledLosesItsCachesThoughAllNodesAreFull(t *testing.T) {
 	t.Parallel()
 	w := overloadedWorld(t, 100, 200, 5000)
 	if w.run(2); len(w.Shard(0).Caches) == 0 {
 		t.Fatal("it got no caches")
 	}
+	w.loads[0].Reads = w.loads[1].Reads
 	w.heat = func(p wire.Peer) []wire.Heat {
 		if !slices.Contains(w.Shard(0).Caches, p) {
 			return nil

@@ -50,3 +50,7 @@ func (u usualLoad) explains(heat health.Heat) bool {
 	}
 	return heat.OverrunReads <= u.reads*heat.OverrunCores
 }
+
+// ordinary reports whether a shard with so many reads a second is to do without caches, since the machines are full. To get
+// its first it needs more for a whole epoch, since a backlog of readers passes for a flood whenever it is let in.
+func (u usualLoad) ordinary(reads float64) bool { return u.full && headroom*reads <= surge*u.reads }

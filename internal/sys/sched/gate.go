@@ -20,6 +20,9 @@ const (
 	leastGot, leastCounted = 0.1, 0.03
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
 	maxReadWait, maxRetryAfter = 100 * time.Millisecond, time.Second
+	// requestPrice is about what HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
+	// In a process that is pressed, the waits and the switches of threads bring that to pressedPrice.
+	requestPrice, pressedPrice = 40 * time.Microsecond, 120 * time.Microsecond
 	// Reads that are under way for crowdedShare of the time have all that they can get.
 	crowdedShare = 0.8
 )
@@ -34,6 +37,7 @@ type Gate struct {
 	openUntil atomic.Int64
 	// These say that jobs are behind, that reads are past their lesser share too, and that they have spent most of their savings.
 	holding, tight, spent atomic.Bool
+	pressed               atomic.Bool // as the Turns are
 	all, low              tally
 	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
@@ -143,6 +147,7 @@ func (w Watch) End(reads int, low bool) {
 // use, so they gain nothing by starving those. At other times that would hold back reads for which there is room.
 func (g *Gate) Press(pressed bool) {
 	if g != nil {
+		g.pressed.Store(pressed)
 		g.s.change(func(now time.Duration) { g.s.turns.Press(pressed, now) })
 	}
 }
@@ -152,6 +157,15 @@ func (g *Gate) Charge(reads int, took time.Duration) {
 	if g != nil {
 		g.all.charge(reads, took)
 	}
+}
+
+// ChargeRequest counts a request that has had a goroutine to itself, and has taken so long by the clock.
+func (g *Gate) ChargeRequest(took time.Duration) {
+	most := requestPrice
+	if g != nil && g.pressed.Load() {
+		most = pressedPrice
+	}
+	g.Charge(1, min(took, most))
 }
 
 // Enter waits for a read's turn. If that is too far off, it returns at once with the time after which to come back.

@@ -161,3 +161,14 @@ func TestHotReadsLeaveTheJobsTheirShareWhateverTheyAreCharged(t *testing.T) {
 	}
 	known.Bug(t, "hot-shard-delays-other-writes", shown)
 }
+
+func TestARequestThatWaitsCostsAPressedProcessMore(t *testing.T) {
+	for pressed, want := range map[bool]time.Duration{false: requestPrice, true: pressedPrice} {
+		g := New(1, 0).Gate()
+		g.Press(pressed)
+		g.ChargeRequest(time.Second)
+		if g.ChargeRequest(time.Microsecond); g.all.charged.Load() != int64(want+time.Microsecond) {
+			t.Errorf("pressed: %v; a slow and a quick request were charged %v", pressed, time.Duration(g.all.charged.Load()))
+		}
+	}
+}

@@ -24,8 +24,6 @@ const (
 	usualHeadBytes = 1 << 10
 	// maxEmptyLines are passed over before a request. Some clients send one after a body.
 	maxEmptyLines = 4
-	// mostCharged is about what HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
-	mostCharged = 40 * time.Microsecond
 )
 
 // A Server serves HTTP/1.0 and 1.1. All its fields are required.
@@ -188,7 +186,7 @@ func (s *Server) serveRequest(c *conn) bool {
 		_ = c.SetWriteDeadline(began.Add(s.ReplyTimeout))
 	}
 	if shortcut, ok := s.Handler.(Shortcut); ok && c.tls == nil {
-		defer func() { shortcut.Gate().Charge(1, min(time.Since(began), mostCharged)) }()
+		defer func() { shortcut.Gate().ChargeRequest(time.Since(began)) }()
 	}
 	data, headBytes := c.buffered()
 	if headBytes == 0 {
