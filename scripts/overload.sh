@@ -4,6 +4,7 @@
 #
 #   scripts/overload.sh PROGRAM
 #
+# The lines after the overload leave out the second publisher, whose backlog is still sealed and read for up to 10 s.
 # It takes the first four cores that it may use, and about a minute. BASE and BURST are the writes a second of the two publishers.
 set -uo pipefail
 program=$1

@@ -26,7 +26,7 @@ const (
 	// Hot shards overrun a crowded node if their reads are overrunWork of its work. That goes by time, since
 	// a read of a cold page costs as much as five writes. Reads that are held back keep a little more.
 	overrunWork = 0.2
-	// While senders wait for the node, it has too much to do in any case. The reads must then be pressedReads a second for each core.
+	// While senders wait for the node, it has too much to do in any case. A shard must then have pressedReads a second for each core.
 	pressedReads = 1000
 	// A shard has a part in that with one in overrunShare of the hot shards' reads.
 	overrunShare = 8
@@ -186,12 +186,8 @@ func (h *Gauge) measure(taken uint64) {
 	}
 	// Caches relieve a node only of shards that make much of its work.
 	// A node that its host starves seems crowded by a few reads, so they must also be half as many as the writes that it takes.
-	least := float64(taken-h.taken) / 2
-	if h.pressed() { // It would take more if it could.
-		least = max(least, pressedReads*float64(h.env.Cores())*elapsed.Seconds())
-	}
 	overruns := func(reads float64) bool {
-		return share*reads > overrunWork*allReads && reads > least
+		return share*reads > overrunWork*allReads && 2*reads > float64(taken-h.taken)
 	}
 	overrun, busy, flood := overruns(hotReads) || len(h.overrun) > 0 && h.held, 0.0, uint64(floodReads)
 	if h.starting() {
@@ -214,6 +210,7 @@ func (h *Gauge) measure(taken uint64) {
 		report := wire.Heat{Shard: number, ReadsPerSecond: uint32(max(rate, (rate+last)/2)), BusyPercent: uint8(100 * busy), Refusing: h.reads.TakeRefusing(number)}
 		// The reads that the node serves as a cache do not make one of its own shards the culprit.
 		culprit := h.shards.Get(number) == nil || cachedReads == 0 || overruns(hotReads-cachedReads) || slices.Contains(before, number)
+		culprit = culprit && (!h.pressed() || rate >= pressedReads*float64(h.env.Cores()))
 		if report.Overrun = overrun && culprit && runs[number] >= flood && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, number)
 		}

@@ -51,3 +51,22 @@ func TestAHotShardsReadsGiveWayToTheOthers(t *testing.T) {
 	}
 	wantRead(t, c, n, epoch, "z", "calm")
 }
+
+func TestOnAPressedNodeOnlyAShardThatOverrunsItGivesWay(t *testing.T) {
+	jobs := sched.New(1, 0)
+	c := readstest.New(t, readstest.Options{Nodes: 1, Gate: jobs.Gate()})
+	n, epoch := c.Nodes[0], c.Seal(put("a", "hot"))
+	for range 100 {
+		wantRead(t, c, n, epoch, "a", "hot")
+	}
+	n.Reads.TakeReadCounts(time.Second / 10)
+	defer jobs.Overspend()()
+	jobs.Gate().Press(true)
+	for _, overruns := range []bool{false, true} {
+		n.Reads.KeepHot(overruns)
+		round := []proving.Lookup{{Epoch: epoch, Key: []byte("a")}}
+		if n.Reads.KeysAtOnce(nil, round); errors.Is(round[0].Err, reads.ErrAlone) != overruns {
+			t.Errorf("the shard overruns the node: %v; in a round its read got %v", overruns, round[0].Err)
+		}
+	}
+}

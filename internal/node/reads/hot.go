@@ -22,8 +22,7 @@ type heat struct {
 	extraBytes atomic.Int64 // as given to Stretch
 	filling    atomic.Bool
 	surging    atomic.Bool // Config.Surging has been called since TakeReadCounts
-
-	kept bool
+	kept       atomic.Bool
 }
 
 func (h *holding) isHot() bool { return h != nil && h.warmth.Load() != nil }
@@ -71,7 +70,7 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 		count := counts[h.shard]
 		rate := float64(count) / elapsed.Seconds()
 		// A shard whose readers are held back stays hot however few get through.
-		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.isHot() && (s.heat.kept || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
+		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.isHot() && (s.heat.kept.Load() || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
 		if !hot {
 			if h.warmth.Store(nil); h.lastWarmth.Load() != nil && len(h.holders.Load().Caches) == 0 {
 				h.lastWarmth.Store(nil)
@@ -92,4 +91,4 @@ func (s *Service) TakeRefusing(shard uint32) bool {
 }
 
 // KeepHot says whether the readers of hot shards are being held back. It has the caller of TakeReadCounts.
-func (s *Service) KeepHot(keep bool) { s.heat.kept = keep }
+func (s *Service) KeepHot(keep bool) { s.heat.kept.Store(keep) }

@@ -68,7 +68,9 @@ func (s *Service) derivingLine(h *holding) *line.Line {
 
 // mustGiveWay reports whether reads of h, or with nil of a cached shard, must call giveWay just now.
 func (s *Service) mustGiveWay(h *holding) bool {
-	return s.cfg.Gate.Tight() && (h == nil || h.isHot()) || s.starvesCaches(h)
+	// On a node that leads few shards, all are hot in an overload. Refusing their reads would only send those to the backups.
+	floods := h == nil || h.isHot() && (s.heat.kept.Load() || !s.cfg.Gate.Pressed())
+	return s.cfg.Gate.Tight() && floods || s.starvesCaches(h)
 }
 
 // starvesCaches reports whether h, which may be nil, has caches for which the node has too little time.

@@ -152,6 +152,9 @@ func (g *Gate) Press(pressed bool) {
 	}
 }
 
+// Pressed returns what Press was last told.
+func (g *Gate) Pressed() bool { return g != nil && g.pressed.Load() }
+
 // Charge counts the time that some reads, or their refusals, have taken.
 func (g *Gate) Charge(reads int, took time.Duration) {
 	if g != nil {
@@ -162,7 +165,7 @@ func (g *Gate) Charge(reads int, took time.Duration) {
 // ChargeRequest counts a request that has had a goroutine to itself, and has taken so long by the clock.
 func (g *Gate) ChargeRequest(took time.Duration) {
 	most := requestPrice
-	if g != nil && g.pressed.Load() {
+	if g.Pressed() {
 		most = pressedPrice
 	}
 	g.Charge(1, min(took, most))
