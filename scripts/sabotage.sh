@@ -1163,7 +1163,7 @@ guard "strain: the low priority of hot reads" internal/sys/sched TestAFloodOfLow
 	internal/sys/sched/gate.go 'g == nil || g.await(&g.low) == 0' 'true'
 
 guard "strain: the hot shards' giving way" internal/node/reads TestAHotShardsReadsGiveWay \
-	internal/node/reads/lines.go '(h == nil || h.isHot()) ||' 'h == nil ||'
+	internal/node/reads/lines.go 'Tight() && floods ||' 'Tight() && floods && h == nil ||'
 
 guard "strain: the ration of cold reads" internal/node/reads TestOnlyColdReadsAreTurnedAway \
 	internal/node/reads/cut.go '!s.cfg.Gate.EnterLow()' 'false' \
