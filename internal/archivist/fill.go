@@ -275,6 +275,10 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 			}
 			f.passOver(ctx, p.epoch, wanted, offered)
 		}
+	case err != nil && p.epoch < oldest && !awaitsBucket(err): // Its sources may have gone with the expired epochs.
+		if f.failures++; f.failures >= maxFailures {
+			f.leave()
+		}
 	}
 	return true, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
+	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
@@ -328,4 +329,37 @@ func TestARunThatLosesItsBeginningIsMendedThoughAnotherHasThat(t *testing.T) {
 		w.must(store.Delete(t.Context(), name))
 	}
 	m.backsUp()
+}
+
+func TestACopyWhoseSourceHasExpiredIsGivenUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{})
+	m := w.joinWith(newQuickBucket(), wire.KeyRange{}).start()
+	for range 6 {
+		m.backsUp()
+	}
+	m.halt()
+	m.open().beginsVolume(w.epoch())
+	m.halt()
+	m.start().backsUp()
+	m.backsUp()
+	m.halt()
+	w.closeWindow()
+
+	// The filler has begun at epoch 2 when a purge takes the first volume, and leaves the second to be copied.
+	f := &filler{Archive: m.open().hears().Archive}
+	defer f.leave()
+	f.next.Store(w.epoch() + 1)
+	f.puller = f.newPuller(2)
+	w.must(f.puller.pull(t.Context()))
+	first, second := m.library.Find(0), m.library.Last()
+	m.enforce(limits{expired: w.epoch(), purged: w.epoch()})
+	second.SetPurged(true)
+	w.must(m.library.Delete(first))
+	for range 2 * maxFailures {
+		_, _ = f.step(t.Context()) // The first few fail.
+	}
+	if !slices.ContainsFunc(m.library.Having(w.epoch(), w.epoch()), func(v *volume.Volume) bool { return v != second }) {
+		t.Error("the epoch that is due has not been copied")
+	}
 }
