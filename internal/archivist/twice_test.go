@@ -2,6 +2,7 @@ package archivist
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -183,7 +184,9 @@ func (m *member) damageObjects(text string, fault func([]byte) []byte) {
 		} else if data = fault(data); data == nil {
 			m.world.must(m.fs.Remove(path))
 		} else {
-			m.world.must(durable.WriteFile(m.fs, path, data))
+			// An archive that runs would tidy away a temporary file beside its objects.
+			aside := m.fs.PathJoin(m.objectsDir(), "damage")
+			m.world.must(errors.Join(durable.WriteFile(m.fs, aside, data), m.fs.Rename(aside, path), durable.SyncDir(m.fs, m.objectsDir()), durable.SyncDir(m.fs, m.fs.PathDir(path))))
 		}
 	}
 }

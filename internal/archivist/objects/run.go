@@ -24,6 +24,8 @@ type Run struct {
 
 	// listing is held for reading to change a side, and for writing to list it.
 	listing [2]sync.RWMutex
+	// firstListing lets one List at a time ask for that.
+	firstListing [2]sync.Mutex
 
 	mu     sync.Mutex
 	listed [2]bool
@@ -178,11 +180,15 @@ func (r *Run) list(ctx context.Context, s side, again bool) error {
 	if store == nil || !again && r.isListed(s) {
 		return nil
 	}
+	if !again { // One who comes second must not wait for a put that has begun since the first has listed.
+		r.firstListing[s].Lock()
+		defer r.firstListing[s].Unlock()
+		if r.isListed(s) {
+			return nil
+		}
+	}
 	r.listing[s].Lock()
 	defer r.listing[s].Unlock()
-	if !again && r.isListed(s) {
-		return nil
-	}
 	var segments []entry
 	parts := map[name]int64{}
 	for _, folder := range []string{segmentsFolder, partsFolder} {
