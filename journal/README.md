@@ -87,7 +87,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (814)
+## Bugs: fixed (815)
 
 ### Lost data
 
@@ -424,6 +424,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser far from its seed, a crowd of reads for a silent shard held up reads of all others](bugs/browser-gets-wait-behind-a-silent-shard.md)
 - [A C worker that followed the manual hung after a fork](bugs/c-worker-hangs-after-a-fork.md)
 - [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
+- [An archive's copying stopped for good if a purge took the epochs that it was at](bugs/copy-of-expired-epochs-never-ends.md)
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [After a volunteer had left, the death of one machine in three stopped all roots](bugs/departed-volunteer-stops-roots.md)
 - [`dev` waited for ever, in silence, beside an emptied node](bugs/dev-waits-in-silence.md)

@@ -139,7 +139,7 @@ func TestAFirstUploadIsUnfinishedUntilThePastIsThere(t *testing.T) {
 	w := newWorld(t, readstest.Options{})
 	m := w.joinWith(nil, wire.KeyRange{})
 	m.volumeBytes = 20_000
-	for m.start(); m.Stats().Volumes < 2 || m.library.Last() == m.library.All()[0]; m.keeps(0, w.epoch()) {
+	for m.start(); m.Stats().Volumes < 2 || m.library.Last() == m.library.All()[0] || m.library.All()[0].BeingWritten(); m.keeps(0, w.epoch()) {
 		w.sealRandom(1)
 	}
 	m.backsUp()
