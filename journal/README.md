@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (30)
+## Bugs: open (31)
 
 ### Lost data
 
@@ -38,6 +38,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that is out of inodes keeps saying that it has room](bugs/out-of-inodes-flaps.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
+- [Under overload, reads are late and then fail, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
 - [A retry in a shard that came back from an archive takes over 96 s](bugs/retry-outlasts-the-bound.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
@@ -87,7 +88,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (815)
+## Bugs: fixed (816)
 
 ### Lost data
 
@@ -727,6 +728,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
 - [One part of a wide transaction could be sent 2,048 times for the price of one write](bugs/one-part-is-resent-on-the-whole-pass.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
+- [After an overload, reads stay late on nodes that lead few shards](bugs/ordinary-reads-give-way-under-overload.md)
 - [When all nodes are full, ordinary shards get caches, which fill them further](bugs/ordinary-shards-get-caches.md)
 - [An archive that had sent nothing reported no trouble, if others' runs made a whole backup](bugs/other-archives-hide-a-first-upload.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)

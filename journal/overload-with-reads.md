@@ -44,6 +44,32 @@ in their first seconds, at 160 to 470 reads a second. No machine had yet reporte
 
 **The client's changes** show only in runs 2 and 12, which are within the noise. Backups still spent 4 to 9% on leaves. We did not run the two apart.
 
+## On a quiet machine
+
+These ran in turns on a quiet 32-core EPYC. The new program was that of run 9, with the gauge's rule.
+
+| The second publisher offers | 17d23150 seals | The new program | Shards with caches |
+|---|---|---|---|
+| 28,000 | 6,600; 11,900; 10,200 | 23,100; 19,400; 20,300 | 15 or 16, against 2 to 9 |
+| 56,000 | 9,000; 9,500; 11,800 | 25,600; 14,000; 19,300 | |
+
+**But the reads did not come back.** In all six new runs, 99% were late for the 15 s after the burst, and 22 to 82% failed.
+
+## The reads' recovery
+
+A shard is hot from 250 reads a second, if those are an eighth of its node's. So on a node that leads two or three, all were hot, and their reads gave way. They were refused as `unavailable`, went to backups, and cost three times as much.
+The senders' backlog kept the nodes pressed after the burst, and the reads' share was then less than the usual load needs. On a pressed node, only a shard that overruns it now gives way.
+
+This is one pair on the busy machine, with 9,000 writes a second and a burst of 24,000.
+
+| | Sealed in the overload | Reads answered a second | Both are in time again after |
+|---|--:|--:|--:|
+| All hot shards give way | 13,500 | 3,300 | 20 s |
+| Only those that overrun the node | 18,300 | 7,300 | 5 s |
+
+Both had two more changes, which we did not time by themselves. A pressed node charges a request that waits up to 120 us and not 40, which is what HTTP, refusals and Go's scheduler took for each in run 9.
+And on full machines a shard gets its first caches only after an epoch of many reads, since a backlog that is let in passes for a flood.
+
 ## Wrong guesses
 
 **The window was not at fault.** We expected late batches to shrink it in `Speed.Finished`. But the limit that nodes showed, 280 writes a second, was simply the speed of jobs that had a tenth of the process.
@@ -54,7 +80,7 @@ It came back with their share, so `Speed` is unchanged.
 **The mean of the nodes' reads is no measure of an ordinary shard.** It came from the last epoch, so it missed a surge, and it fell as reads were held back. Runs 1 to 4 had it.
 The median now takes in the newest heat, and has a floor while machines are full.
 
-**The first pressed gate also held reads between jobs,** to what they had lately used. With three nodes and 128 shards on two cores, reads then got about as much as the batches in place of half as much again, and a quarter to two fifths failed.
+**The first pressed gate also held reads between jobs,** to what they had lately used. With three nodes and 128 shards on two cores, reads then got less time than the batches, where half as much again was due, and a quarter to two fifths failed.
 Free cores are now counted as they always were.
 
 ## The model
@@ -65,8 +91,6 @@ At three times the peak it seals 0.63 of the peak without the fix, and at least 
 
 ## What is left
 
-- **Reads that cannot be served in time mostly wait in the client,** which has only a few requests on their way to a node. So they are late, and fail after seconds. They cost the node nothing meanwhile, but they are not refused at once.
-- **On a node that leads few shards, all count as hot,** and their reads give way. They are refused as `unavailable`, and go to backups. A read then costs about 390 us in all.
+- **Reads that cannot be served in time [mostly wait in the client](bugs/overloaded-reads-wait-in-the-client.md),** which has only a few requests on their way to a node. So they are late, and fail after seconds. They cost the node nothing meanwhile, but they are not refused at once.
 - The jobs of caches are `Vital`, so they earn the reads time, and are not charged to them.
 - Hedges and appeals are unchanged. Hedges already have a budget, and a node had three appeals in the run in which we looked.
-- Under a load that is itself the peak, the reads' backlog outlasted the 15 s that the script watches.

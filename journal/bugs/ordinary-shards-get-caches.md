@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model), in runs at the limits
-Test: `TestOnlyAShardThatStandsOutGetsCachesWhenAllNodesAreOverrun`, `TestAShardThatHasCooledLosesItsCachesThoughAllNodesAreFull`, `TestOrdinaryReadsOverrunNoNodeThatHoldsItsSendersBack`
+Test: `TestOnlyAShardThatStandsOutGetsCachesWhenAllNodesAreOverrun`, `TestAShardThatHasCooledLosesItsCachesThoughAllNodesAreFull`, `TestABurstOfHeldBackReadersBringsNoCachesToFullMachines`, `TestOrdinaryReadsOverrunNoNodeThatHoldsItsSendersBack`
 
 **How it showed.** Under three times the registry load, all 16 shards of a small registry got caches, and those took a third of the cores.
 
@@ -12,4 +12,4 @@ The planner never asked whether other nodes had less to do. Busy caches then cou
 **Fix.** The planner compares the shard with the median node, and asks for three times as many reads while most machines are full. It then names no caches for busy machines alone, and dismisses those of ordinary shards.
 A node whose senders wait reports no overrun under 1,000 reads a second for each core. [The journal](../overload-with-reads.md) has the runs.
 
-**Cost.** On full machines, a shard that turns hot gets its caches only once its primary serves about 1,000 of its reads a second.
+**Cost.** On full machines, a shard that turns hot gets its caches only once its primary serves about 1,000 of its reads a second, and an epoch or two later.
