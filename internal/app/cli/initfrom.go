@@ -71,9 +71,18 @@ func (a *app) initFrom(cmd *cobra.Command, f *initFlags) (err error) {
 		from.Issued = filepath.Dir(path)
 	}
 	bar, shown := new(progress), uint64(0)
-	from.MayHandOver = func(ctx context.Context, key *verify.RegistryKey) (err error) {
-		shown, err = checkSealingStopped(ctx, from.Config, key)
-		return err
+	// An earlier recovery may have chosen seeds that the config does not name.
+	moved := from.Config
+	from.MayHandOver = func(ctx context.Context, key *verify.RegistryKey, seeds []string) (err error) {
+		moved.Front, moved.Seeds = "", slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool { return slices.Contains(from.Config.Seeds, seed) })
+		if shown, err = checkSealingStopped(ctx, from.Config, key); err != nil || len(moved.Seeds) == 0 {
+			return err
+		}
+		last, err := checkSealingStopped(ctx, moved, key)
+		if shown = max(shown, last); err != nil {
+			return fmt.Errorf("the last recovery was to %s: %w", moved.Seeds[0], err)
+		}
+		return nil
 	}
 	from.Accept = func(plan *backup.RecoveryPlan) (bool, error) {
 		bar.clear()
@@ -92,7 +101,7 @@ func (a *app) initFrom(cmd *cobra.Command, f *initFlags) (err error) {
 	} else if err != nil {
 		return clientError(err)
 	}
-	showHandover(cmd.Context(), append(slices.Clip(from.Config.Seeds), from.Config.Front), done.Key)
+	showHandover(cmd.Context(), slices.Concat(from.Config.Seeds, moved.Seeds, []string{from.Config.Front}), done.Key)
 	if from.Config.Front == "" && !slices.ContainsFunc(from.Config.Seeds, func(seed string) bool { return slices.Contains(done.Seeds, seed) }) {
 		a.warn("the config's seeds are none of the new one's, so clients find the registry only if those names lead to its nodes")
 	}

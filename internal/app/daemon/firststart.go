@@ -23,7 +23,7 @@ const claimPause = 5 * time.Second
 type firstStart struct {
 	folder *registry.Process
 	state  atomic.Uint32
-	// unclaimed, unless nil, says why the last claim of its seat has failed.
+	// unclaimed, unless nil, says why it has not claimed its seat.
 	unclaimed atomic.Pointer[error]
 }
 
@@ -53,6 +53,8 @@ func (f *firstStart) watch(ctx context.Context, log *slog.Logger, epoch func() u
 func (p *process) claimFirstStart(ctx context.Context, f *firstStart) {
 	defer f.unclaimed.Store(nil)
 	for f.get() != wire.FirstStartOver && p.MustClaim() {
+		// A bucket that hangs takes a while to fail.
+		f.unclaimed.CompareAndSwap(nil, new(fmt.Errorf("it must claim the first start in the backup that %s names, which has yet to answer", p.Path(registry.ClaimFile))))
 		switch err := p.ClaimFirstStart(ctx); {
 		case err == nil || ctx.Err() != nil:
 			return

@@ -55,8 +55,9 @@ type Restoration struct {
 	RecoveryKeys []*RecoveryKey
 	// Issued, unless empty, is a folder that may have an IssuedDir, which the new one gets too.
 	Issued string
-	// MayHandOver is asked at the start, and again before anything is signed. It is given the key that the backup ends with.
-	MayHandOver func(context.Context, *verify.RegistryKey) error
+	// MayHandOver is asked at the start, and again before anything is signed. It is given the key that the
+	// backup ends with, and the seeds of that root log if a recovery has recorded them.
+	MayHandOver func(_ context.Context, _ *verify.RegistryKey, seeds []string) error
 	// Accept is shown the plan, and nothing is signed unless it returns nil. It reports whether it has waited for a person.
 	Accept func(*backup.RecoveryPlan) (waited bool, _ error)
 	// Stage begins a stage of the work, and returns what follows its progress.
@@ -77,6 +78,8 @@ type restoring struct {
 	Restoration
 	backup   *backup.Recovery
 	accepted *backup.RecoveryPlan
+	// lastSeeds are those of the root log that is to end.
+	lastSeeds []string
 }
 
 // errOwnHandover means that the backup has just been given a hand-over that an interrupted call signed in the same folder.
@@ -149,11 +152,15 @@ func (r *restoring) open(ctx context.Context) error {
 	}
 	if len(given) <= len(appointed)/2 {
 		return fmt.Errorf("a hand-over takes %d of the registry's %d recovery keys, and not %d", len(appointed)/2+1, len(appointed), len(given))
+	} else if r.lastSeeds, err = r.backup.Seeds(ctx, r.Warn); err != nil {
+		return err
 	}
 	return r.mayHandOver(ctx)
 }
 
-func (r *restoring) mayHandOver(ctx context.Context) error { return r.MayHandOver(ctx, r.backup.Key) }
+func (r *restoring) mayHandOver(ctx context.Context) error {
+	return r.MayHandOver(ctx, r.backup.Key, r.lastSeeds)
+}
 
 // beginRestoring returns the lock of a folder that is empty but for its mark and its scratch.
 func beginRestoring(dir string) (*lockfile.Held, error) {
@@ -385,6 +392,10 @@ func (r *restoring) handOver(ctx context.Context) error {
 		}
 	}
 	if err := r.record(ctx, first); err != nil {
+		return err
+	} else if signer, err := r.sealers[0].Signer(); err != nil {
+		return err
+	} else if err := r.backup.RecordSeeds(ctx, r.key, r.seeds(), signer); err != nil {
 		return err
 	}
 	for _, k := range r.RecoveryKeys {

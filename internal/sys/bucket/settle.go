@@ -34,7 +34,12 @@ var errOutbid = errors.New("another writer has a higher ballot")
 // Settle stores data under a name that is never replaced, unless another call's data is chosen. It returns the object, which
 // is the same for all callers. After an error data may still be chosen, by a later call. mostBytes bounds what it reads.
 func Settle(ctx context.Context, s Creator, name string, data []byte, mostBytes int64) ([]byte, error) {
-	e := &election{s, name, mostBytes}
+	return SettleIf(ctx, s, name, data, mostBytes, func([]byte) error { return nil })
+}
+
+// SettleIf is Settle that ends with the error of mayAdopt, where it would finish another's proposal. That may be of any age.
+func SettleIf(ctx context.Context, s Creator, name string, data []byte, mostBytes int64, mayAdopt func(proposal []byte) error) ([]byte, error) {
+	e := &election{s, name, mostBytes, mayAdopt}
 	for try := 1; ; try++ {
 		if stored, err := Get(ctx, s, name, mostBytes); !errors.Is(err, fs.ErrNotExist) {
 			return stored, err
@@ -52,6 +57,7 @@ type election struct {
 	store     Creator
 	name      string
 	mostBytes int64
+	mayAdopt  func([]byte) error
 }
 
 func (e *election) path(file string) string { return e.name + BallotsSuffix + "/" + file }
@@ -102,6 +108,8 @@ func (e *election) run(ctx context.Context, data []byte) ([]byte, error) {
 	if err == nil && proposed != "" {
 		if data, err = Get(ctx, e.store, e.path(proposed+proposalSuffix), e.mostBytes); errors.Is(err, fs.ErrNotExist) {
 			err = errOutbid
+		} else if err == nil {
+			err = e.mayAdopt(data)
 		}
 	}
 	if err != nil {

@@ -208,14 +208,19 @@ func acceptLag(t *testing.T, said string) string {
 	return "--epoch=" + named[1]
 }
 
-// restore runs init --from, and does not start the result.
-func (d *drill) restore(name string, keys ...string) (done restoredJSON) {
+func (d *drill) tryRestore(name string, keys ...string) Output {
 	d.Helper()
 	out := d.run(d.restoreArgs(name, keys...)...)
 	if accept := acceptLag(d.T, out.Stderr); accept != "" {
 		out = d.run(append(d.restoreArgs(name, keys...), accept)...)
 	}
-	out.want(d.T, 0, "")
+	return out
+}
+
+// restore runs init --from, and does not start the result.
+func (d *drill) restore(name string, keys ...string) (done restoredJSON) {
+	d.Helper()
+	out := d.tryRestore(name, keys...).want(d.T, 0, "")
 	if Check(d, json.Unmarshal([]byte(out.Stdout), &done)); strings.Contains(out.Stderr, "lacks the roots") {
 		d.Errorf("the restore warned: %s", out.Stderr)
 	}

@@ -231,6 +231,110 @@ func TestRecoveredFoldersStartOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestARecoveredSealerSaysThatItsBucketHangs(t *testing.T) {
+	t.Parallel()
+	d := stoppedDrill(t)
+	d.restore("second", "k1")
+	d.bucket.Inject(buckettest.Hang)
+	d.serveWithoutArchive(d.current)
+	var said Output
+	Eventually(t, func() error {
+		if said = d.run("ready", "--timeout=2s", d.machines()[0]); !strings.Contains(said.Stderr, "no right to a first start") {
+			return fmt.Errorf("got %+v", said)
+		}
+		return nil
+	})
+	said.want(t, 1, "must claim the first start in the backup")
+	d.bucket.Inject(nil)
+	d.awaitReady()
+}
+
+// stoppedDrill has appointed k1, and lost its power once a write was backed up.
+func stoppedDrill(t *testing.T) *drill {
+	d := startDrill(t, quickBeats)
+	d.appoint("k1")
+	d.keepOffline()
+	d.awaitBackedUp(d.open(nil).put(t, "a", ""))
+	d.kill()
+	return d
+}
+
+func TestASecondRecoveryFindsTheFirstOnOtherMachines(t *testing.T) {
+	t.Parallel()
+	d := stoppedDrill(t)
+	away := must(client.LoadConfig(d.kept(registry.ReaderFile)))
+	away.Seeds = []string{fmt.Sprint("http://127.0.0.1:", devcluster.FreePorts(1))}
+	Check(t, away.Save(d.kept(registry.ReaderFile)))
+	d.restore("second", "k1")
+	d.serveAll()
+	d.run(d.restoreArgs("third", "k1")...).want(t, 4, "still sealing")
+	d.operate("put", "a", "stays").want(t, 0, "")
+
+	// One of its machines is left, and is stopped for good.
+	d.kill()
+	left := d.machines()[0]
+	d.serve(left)
+	Eventually(t, func() error {
+		if out := d.run("ready", "--timeout=2s", left); !strings.Contains(out.Stderr, "no sealer has sent") {
+			return fmt.Errorf("got %+v", out)
+		}
+		return nil
+	})
+	d.restore("third", "k1")
+	d.current = filepath.Join(d.dir, "second")
+	d.awaitStopped("node-*", 1, func() {})
+}
+
+// refuseHandover fails only the last put of the first one.
+func refuseHandover(w http.ResponseWriter, r *http.Request, server http.Handler) {
+	if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/handovers/0") {
+		buckettest.Full(w, r, server)
+	} else {
+		server.ServeHTTP(w, r)
+	}
+}
+
+func TestAnAbandonedRecoveryLosesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	d := stoppedDrill(t)
+	d.bucket.Inject(refuseHandover)
+	d.tryRestore("abandoned", "k1").want(t, 1, "record the hand-over")
+	d.bucket.Inject(nil)
+
+	// The power returns, and is lost again.
+	d.serveAll()
+	c := d.open(nil)
+	later := c.put(t, "a", "later")
+	d.awaitBackedUp(later)
+	d.kill()
+	id := c.Key().ID()
+	store, ballots := d.bucket.Store(t, "registry"), fmt.Sprintf("%x/handovers/0.ballots", id[:8])
+	// The folder that proposed it is refused too.
+	for _, name := range []string{"second", "abandoned"} {
+		d.tryRestore(name, "k1").want(t, 1, "delete "+d.url+"/"+ballots)
+	}
+	for _, entry := range must(store.List(t.Context(), ballots)) {
+		Check(t, store.Delete(t.Context(), ballots+"/"+entry.Name))
+	}
+	done := d.restore("second", "k1")
+	d.serveAll()
+	if got := c.get(t, "a", done.FirstEpoch); done.Base < later || string(got.Value) != "later" {
+		t.Errorf("the base is epoch %d, with %q; want the write of epoch %d", done.Base, got.Value, later)
+	}
+}
+
+func TestARecoveryFinishesAnEqualOneThatWasInterrupted(t *testing.T) {
+	t.Parallel()
+	d := stoppedDrill(t)
+	d.bucket.Inject(refuseHandover)
+	d.tryRestore("second", "k1").want(t, 1, "record the hand-over")
+	d.bucket.Inject(nil)
+	if done := d.restore("second", "k1"); done.Log != 3 {
+		t.Errorf("got root log %d, want one that follows the interrupted hand-over and the one that finished it", done.Log)
+	}
+	d.serveAll()
+}
+
 func TestRevokingAnOperatorEndsTheUnsignedWritesThatARecoveryKept(t *testing.T) {
 	t.Parallel()
 	d := startDrill(t, quickBeats)

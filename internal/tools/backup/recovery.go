@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -235,10 +236,25 @@ func (r *Recovery) WriteBases(ctx context.Context, path func(shard uint32) strin
 
 // RecordHandover stores the first charter of the next root log. Nobody may be given its hand-over unless this returns nil (B10).
 func (r *Recovery) RecordHandover(ctx context.Context, first *wire.SignedCharter) error {
-	if err := objects.PutHandover(ctx, r.place, r.Key.ID(), r.Key.Log(), first); err != nil {
+	if err := objects.PutHandover(ctx, r.place, r.Key, first); err != nil {
 		return fmt.Errorf("record the hand-over in %s: %w", r.dir, err)
 	}
 	return nil
+}
+
+// RecordSeeds stores those of the cluster that key's hand-over, which has been recorded, is to.
+func (r *Recovery) RecordSeeds(ctx context.Context, key *verify.RegistryKey, seeds []string, firstSealer ed25519.PrivateKey) error {
+	return objects.PutSeeds(ctx, r.place, key, seeds, firstSealer)
+}
+
+// Seeds returns those that the last recovery has recorded. If they are damaged it warns, and returns none.
+func (r *Recovery) Seeds(ctx context.Context, warn func(error)) ([]string, error) {
+	seeds, err := objects.Seeds(ctx, r.place, r.Key)
+	if isDamage(err) {
+		warn(fmt.Errorf("nothing shows where root log %d was to run, so make sure that it does not: %w", r.Key.Log(), err))
+		return nil, nil
+	}
+	return seeds, err
 }
 
 // Successor returns the first charter of the root log that has followed r's in the backup.
