@@ -36,10 +36,11 @@ It needs a listing to show what was put before it began. The last put still has 
 The same function chooses an export's manifest and the holder of [a seat's first start](ending-the-old-cluster.md#the-first-start).
 
 A recovery that was killed after it had proposed may win during the next run. That run knows the proposal for its own folder's, and follows it with a second hand-over.
+A proposal may be of any age, so it is [finished only if it loses no more](bugs/abandoned-recovery-wins-later.md) than the run that finds it.
 An export that was killed in that instant leaves its manifest to the next job in the same place, which then reports the earlier epoch.
 
 ## Doubts
 
 - We guessed that seeds which hang could use up the 5 s in which a live cluster must show itself. With fifteen such seeds before a live one, three runs of three were refused rightly, so nothing was changed.
-- A second recovery goes on in a script though the first one's cluster runs, if that has other seeds and no archive yet. The plan says so, but it is no warning, since a cluster that died before it had an archive looks the same.
-- A base from the middle of a `restore`, before its prefixes were kept, would close them in an era that `keep-history` does not know. That was read, and not run.
+- A second recovery [looks at the first one's seeds](bugs/second-recovery-beside-a-live-one.md). If it cannot reach them, or 17d23150 made the first, a cluster that has no archive yet looks like one that has died. The plan names its log, but does not warn.
+- A base from the middle of a `restore` closes its prefixes, and `init` says to run `keep-history`, which finds them not empty. Running `restore` again mends that.

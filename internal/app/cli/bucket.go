@@ -9,7 +9,9 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/sys/bucket"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func init() { register(groupOperate, setBucketCommand) }
@@ -39,7 +41,7 @@ func setBucketCommand(a *app) *cobra.Command {
 				}
 			}
 			for _, p := range archives {
-				if err := p.SetBucket(place); err != nil {
+				if err := giveBucket(cmd.Context(), p, place); err != nil {
 					return err
 				} else if err := a.print(map[string]any{"name": p.Self.ID.String(), "bucket": args[1]},
 					"the bucket of %v is %s; restart it, unless only the credential is new", p.Self.ID, args[1]); err != nil {
@@ -62,6 +64,23 @@ func tryBucket(ctx context.Context, url string) (*bucket.Place, error) {
 		return nil, err
 	}
 	return &place, bucket.Probe(ctx, store)
+}
+
+// giveBucket is SetBucket, unless the archive would spoil another registry's backup there.
+func giveBucket(ctx context.Context, p *registry.Process, place *bucket.Place) error {
+	if place != nil {
+		key, err := verify.ParseRegistryKey(p.Settings.RegistryKey)
+		if err != nil {
+			return err
+		}
+		store, err := bucket.NewS3(*place, nil)
+		if err != nil {
+			return err
+		} else if err := objects.CheckOwner(ctx, store, key); err != nil {
+			return err
+		}
+	}
+	return p.SetBucket(place)
 }
 
 // bucketToJoinWith tries an invitation's bucket before that is used up. It returns nil if there is none, or an earlier run has saved it.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -164,8 +165,8 @@ func joinCommand(a *app) *cobra.Command {
 				return operatorError(err)
 			}
 			if place != nil {
-				if err := p.SetBucket(place); err != nil {
-					return err
+				if err := giveBucket(cmd.Context(), p, place); err != nil {
+					return fmt.Errorf("%v has joined, but has no bucket until 'shardroot set-bucket' gives it one: %w", p.Self.ID, err)
 				}
 			}
 			served, hint := lockfile.Holder(args[0]) != 0, ""

@@ -39,13 +39,16 @@ type Charter struct {
 // Hash returns the SHA-256 of the charter's encoding.
 func (r *Charter) Hash() Hash { return sha256.Sum256(codec.Append(nil, r)) }
 
+// ErrOtherCharter means that a charter names other founders.
+var ErrOtherCharter = errors.New("the charter is another registry's")
+
 // Follow returns key with the charter's successions.
 func (r *Charter) Follow(key *verify.RegistryKey) (*verify.RegistryKey, error) {
 	named, err := verify.ParseRegistryKey(r.RegistryKey)
 	if err != nil {
 		return nil, err
 	} else if named.Fingerprint() != key.Fingerprint() {
-		return nil, errors.New("the charter is another registry's")
+		return nil, ErrOtherCharter
 	}
 	return key.Follow(named.Successions())
 }

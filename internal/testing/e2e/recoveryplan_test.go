@@ -333,3 +333,32 @@ func TestAConfigFromBeforeAHistoryRestoresItFromTheBucket(t *testing.T) {
 	restored.Run(t, "", "put", "kept/a", "third").want(t, 0, "")
 	restored.Run(t, "", "history", "kept/a").want(t, 0, "first").want(t, 0, "third")
 }
+
+func TestARegistryFromTheSameCeremonyIsRefusedTheBackup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	key := filepath.Join(dir, "key")
+	combine := []string{"ceremony", "combine", "--out", key}
+	for _, party := range []string{"a", "b"} {
+		combine = append(combine, filepath.Join(dir, party))
+		runWith(t, nil, "ceremony", "contribute", "--registry=twice", "--shards=6", "--shard-numbers=12", "--slots=64", "--party", party, "--out", combine[len(combine)-1]).want(t, 0, "")
+	}
+	runWith(t, nil, combine...).want(t, 0, "")
+	d := startDrill(t, quickBeats, "--key", key)
+	d.keepOffline()
+	d.awaitBackedUp(d.open(nil).put(t, "a", ""))
+	d.run("set-bucket", filepath.Join(d.current, "machines", "archive"), d.url).want(t, 0, "")
+	d.kill()
+
+	d.current = filepath.Join(d.dir, "twin")
+	d.run("init", "--dir", d.current, "--machines", d.kept("machines.csv"), "--shards=6", "--key", key, quickBeats).want(t, 0, "")
+	d.serveAll()
+	invitation := d.operate("invite", "127.0.0.1", "--archive", "--bucket", d.url, fmt.Sprint("--port=", d.archivePort)).want(t, 0, "").Stdout
+	folder := filepath.Join(d.current, "machines", "archive")
+	d.run("join", "--no-serve", folder, strings.TrimSpace(invitation)).want(t, 1, "the backup of another registry")
+	d.run("set-bucket", folder, d.url).want(t, 1, "the backup of another registry")
+	if saved := must(filepath.Glob(filepath.Join(folder, "*", registry.BucketFile))); len(saved) > 0 {
+		t.Errorf("%q names the bucket all the same", saved)
+	}
+	d.run("set-bucket", folder, d.bucket.Place("twin").URL).want(t, 0, "")
+}
