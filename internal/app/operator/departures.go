@@ -9,9 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
-	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -27,11 +25,7 @@ func refusedAs(code wire.FailureCode, err error) (reason string, ok bool) {
 // NextMayGo returns why some failure domain other than that of p cannot be stopped now. If
 // each can, it returns the epoch of the oldest report that this rests on.
 func NextMayGo(ctx context.Context, p *registry.Process) (epoch uint64, _ error) {
-	identity, err := userfile.ReadText(p.Path(registry.IdentityFile))
-	if err != nil {
-		return 0, err
-	}
-	credential, err := pki.NewCredential([]byte(p.Authority), identity)
+	credential, err := credentialOf(p)
 	if err != nil {
 		return 0, err
 	}

@@ -72,7 +72,7 @@ func join(ctx context.Context, invitation *Invitation, machineDir, host string, 
 	if err != nil {
 		return nil, err
 	} else if applicant.Joined != nil {
-		return applicant.Joined, nil
+		return applicant.Joined, checkStanding(ctx, applicant.Joined)
 	}
 	request.Secret, request.Epoch, request.Signer, request.Program = invitation.Secret, invitation.Epoch, [32]byte(applicant.Signer), release.This()
 	beside := applicant.Beside
@@ -87,6 +87,34 @@ func join(ctx context.Context, invitation *Invitation, machineDir, host string, 
 		return nil, err
 	}
 	return applicant.Admit(welcome)
+}
+
+// standingLook is how long a repeated join waits for the sealers, which it can do without.
+const standingLook = 3 * time.Second
+
+// checkStanding refuses a process that has joined earlier, and is known to have no part any more.
+func checkStanding(ctx context.Context, p *registry.Process) error {
+	if err := p.CheckLog(); err != nil {
+		return err
+	}
+	credential, err := credentialOf(p)
+	if err != nil || time.Now().After(credential.Certificate().NotAfter) {
+		return nil // Its own start says what is wrong.
+	}
+	ctx, cancel := context.WithTimeout(ctx, standingLook)
+	defer cancel()
+	if expelled, _ := Expelled(ctx, p, credential); expelled {
+		return wire.Failf(wire.Denied, "%v has joined with this invitation, and was then removed or replaced: delete %s before you join again", p.Self.ID, p.Dir)
+	}
+	return nil
+}
+
+func credentialOf(p *registry.Process) (*pki.Credential, error) {
+	identity, err := userfile.ReadText(p.Path(registry.IdentityFile))
+	if err != nil {
+		return nil, err
+	}
+	return pki.NewCredential([]byte(p.Authority), identity)
 }
 
 // ErrExpired means that a certificate is past its end, and that a sealer refuses it.

@@ -201,4 +201,10 @@ func TestAJoinWhoseReplyWasLostCanBeRepeated(t *testing.T) {
 		Run(t, "", "join", "--no-serve", dir, text).want(t, 0, "joined as node-6")
 	}
 	c.Run(t, "", "remove", "node-6").want(t, 0, "removed")
+	Eventually(t, func() error {
+		if out := Run(t, "", "join", "--no-serve", first, text); out.Code != exitRefused || !strings.Contains(out.Stderr, "was then removed") {
+			return fmt.Errorf("a join in the removed node's folder gave %+v", out)
+		}
+		return nil
+	})
 }
