@@ -88,10 +88,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (816)
+## Bugs: fixed (821)
 
 ### Lost data
 
+- [A recovery that was given up wins during the next, and loses all since](bugs/abandoned-recovery-wins-later.md)
 - [A lagging archive was not told the present holders of an absorbed shard](bugs/archive-misses-later-holders.md)
 - [A returning archive asked only an epoch's former holders, and lost epochs that the present ones had](bugs/archive-never-asks-new-members.md)
 - [An archive did not notice that its log had been cut short](bugs/archive-reports-into-a-cut-log.md)
@@ -232,6 +233,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A scrub cleared a volume in which damage had just been found](bugs/scrub-acquits-later-damage.md)
 - [A sealer ended a hold that took next to none of its disk](bugs/sealer-ends-a-small-hold.md)
 - [A sealer that started on another registry's volume took its log for damage, and replaced it](bugs/sealer-replaces-another-registrys-log.md)
+- [A second recovery ends a live first one that has moved to other machines](bugs/second-recovery-beside-a-live-one.md)
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [A pin that was copied beside unread rows and unread steps counted as a copy, and could go bad when they came back](bugs/skipped-pin-beside-unread-steps.md)
 - [A split that its members learn of only from a leaving node loses its upper half](bugs/split-by-hearsay-loses-upper-half.md)
@@ -245,6 +247,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [TypeScript's `deleteRange` deleted another range if its caller reused a bound's buffer](bugs/ts-delete-range-keeps-callers-buffer.md)
 - [The Node.js publisher could not be told that its sealed writes were lost](bugs/ts-publisher-never-hears-of-a-loss.md)
 - [An epoch that is damaged in an archive's index and in its object costs records that are sound](bugs/twice-damaged-epoch-costs-sound-records.md)
+- [A new registry from the same ceremony deletes the old one's backup](bugs/twin-registry-deletes-the-backup.md)
 - [Two archives on one machine counted as two copies](bugs/two-archives-on-one-machine.md)
 - [Two exports to one prefix both say ok, and leave a mix of two epochs](bugs/two-exports-mix-in-a-bucket.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
@@ -650,6 +653,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
+- [`ready` does not name a bucket that hangs at a recovered sealer's first start](bugs/hung-bucket-hides-the-claim.md)
 - [A node whose store hung stayed primary, and starved its shards of writes](bugs/hung-store-keeps-primaries.md)
 - [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
 - [An idle node with the least memory budget always refused some JSON requests for many keys as overloaded](bugs/idle-node-refuses-many-keys.md)
@@ -785,6 +789,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Refused writes pass a publisher's rate](bugs/refused-writes-pass-the-rate.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
+- [`join` in a removed node's folder says that it has joined](bugs/removed-node-says-it-has-joined.md)
 - [If only some keys were archived, a removed archive's objects were never deleted](bugs/removed-range-archive-keeps-purged-values.md)
 - [`credential accept` of a renewal never added a second kept prefix](bugs/renewal-misses-a-kept-prefix.md)
 - [A renewed credential was ignored if the bucket's name had a final slash](bugs/renewed-credential-is-ignored.md)

@@ -115,3 +115,15 @@ None was eased.
 
 Those four went by real time, and failed on a starved machine. An appeal gives a backup 1 s for its handshake, and counts it as silent after 1.5 s. With the process paused for 0.8 s in every 0.82 s, both tests of appeals failed, since no backup was reached in time. On the new clock they pass under the same pauses, and still fail if an appeal extends its deadline.
 The other two have a statement that is fresh for only 10 s. Two cases of the losses then waited for ever for a write that was never sent, which also kept their process alive.
+
+## The tests of recovery, after 17d23150
+
+A tester, a model that wrote none of these changes, read them. Its verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| A watcher may step through idle epochs up to the base | Sound. Those are now backed up, and the step across the hand-over is judged as before |
+| The old cluster is started twice, once for informed clients and once for its archive | Stricter. Each must stop all three sealers |
+| The drills accept the one warning of an archive that was behind, with the `--epoch` that it names | Sound. That refusal is new, the base is the same as before, and three tests still need a script to pass without the flag |
+| Those three run without merges, and the test of a second restore waits for the backup before its power cut | A lighter workload, for that same new refusal. The three are new, and no check changed. The other drills keep their merges |
+| Two of three sealers must stop at a branch just after a start, from three | Eased after a failure, in a new test. The third has no ledger to judge by, cannot seal alone, and is told again if it finds a group |

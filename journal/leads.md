@@ -41,10 +41,31 @@ Nobody tried a browser, the status page, or a wrong clock in the Go library.
 
 Nobody tried these:
 
-- Uploads during a planned recovery, `canDoWithout` with `--disk`, and a recovery on machines that were only partly emptied.
-- Kept prefixes in era 1, one ceremony for two registries, and a large charter.
 - `restore --fill-from` with seams among versions, and power cuts of an archive with a real bucket.
 - Witnesses in TypeScript and C, and a recovery after an upgrade from 4e21f80 or bcc03b26.
+
+## Recovery, after its fixes
+
+These earlier leads were run once each, on real processes.
+
+| Lead | Outcome |
+|---|---|
+| A quiet range's uploads during a planned recovery | No write was lost |
+| `retain --disk` with a busy and a quiet range | The budget cut the retention short, and all 40 runs of `verify-export` found a whole epoch |
+| The drill's step 3 on machines whose sealers had lost `data/` or their folders, or that had lost their nodes | `serve` refused each |
+| A base from within a `restore` (`keptPrefixes`) | `init` says to run `keep-history`, which refuses. Running `restore` again mends it |
+| One ceremony for two registries | [A bug](bugs/twin-registry-deletes-the-backup.md) |
+| A large charter | With 100,000 revocations, three idle sealers took 120 ticks in 20 s, from 96. The recovery worked. A million were not tried |
+| `issued/` | It is copied, and `revoke` knows the earlier names |
+| `join` in a removed node's folder | [A bug](bugs/removed-node-says-it-has-joined.md) |
+
+| New lead | Evidence |
+|---|---|
+| `credential list` omits the first founders after a recovery | Their credentials lie beside the old config, and not in `issued/`. They stay valid |
+| A node that was removed before it first ran may wait for ever under `serve` | It waited for the opening key for all of 30 s. `watchStanding` starts only after that |
+| An unused invitation from before a recovery fails slowly, and says that it may still take effect | Seen once, with new sealers at the old addresses |
+| Dismissed keys may stop a node that has just lost its folder | It knows of no dismissal until its first notice. Posts every 0.15 s did not hit that moment |
+| `init --from` that is killed as it ends may refuse its own finished folder as not empty | By the code. None of 22 kills hit that moment |
 
 ## The clients and copies
 
