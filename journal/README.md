@@ -88,7 +88,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (821)
+## Bugs: fixed (822)
 
 ### Lost data
 
@@ -707,6 +707,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that had moved was followed minutes after its ports opened](bugs/moved-node-waits-minutes.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
 - [A nearly full link goes on carrying multiproofs that are not used](bugs/narrow-link-carries-unused-multiproofs.md)
+- [A gap in one archive kept a removed neighbour's purged values in the bucket](bugs/neighbours-gap-keeps-purged-values.md)
 - [A new machine at a readdressed machine's old address silently takes its domain and site](bugs/new-machine-inherits-a-moved-domain.md)
 - [nginx rejects the shipped front's file once the first or second node is taken out](bugs/nginx-rejects-a-list-without-its-first-node.md)
 - [No alert reported a sealer that was behind or had lost data, or a pin without a copy](bugs/no-alert-for-sealers-or-pins.md)

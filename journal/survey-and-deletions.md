@@ -65,10 +65,17 @@ In a folder nobody else writes, so a run that gives no whole epoch needs no repl
 `TestWhatIsReportedAsBackedUpCanBeRecoveredWhole` was to recover from a copy of the bucket after every report and deletion. A seed has hundreds of those.
 So a model of the names, which shares no code with the survey, looks at each. A real recovery judges each copy that the model doubts, a sample of the others, and the last one through a faulty connection. A seed takes about 7 s of processor time.
 
-RESULTS
+These seeds were run, on a machine whose load was between 70 and 600:
+
+| Test | Seeds | Failures | What they were |
+|---|---|---|---|
+| The first version | 643 | 14 | [A slowly emptied bucket](bugs/slowly-emptied-bucket-stays-unmended.md) (2), [an old disk](bugs/old-disk-misses-a-purge.md) (4), [a removed archive's due epochs](bugs/purge-deletes-a-removed-archives-due-epochs.md) (1), [a hidden first upload](bugs/other-archives-hide-a-first-upload.md) (2), and five that ran out of time |
+| Today's | 1,600 | 3 | [A broken run](bugs/broken-run-hides-behind-another.md), [a copy that never ended](bugs/copy-of-expired-epochs-never-ends.md), and [a neighbour's gap](bugs/neighbours-gap-keeps-purged-values.md) |
+
+In none of the 1,600 was a reported backup unrecoverable: the three failed to catch up, or to purge. Fixes came in between them, so no 2,000 seeds have yet passed on one commit.
 
 Its first version gave the bucket's client 0.2 s before it took a request for lost, and left a retention of eight epochs in force to the end. At a load of 160 on 32 cores, 5 of 400 seeds then did not catch up within a minute, while deletions were still going on.
-The client now has a second, the retention is raised again, and the wait is three minutes.
+The client now has a second, the retention is raised again, and the wait is three minutes. An archive may also be eight epochs behind the reported end before it must name a trouble.
 
 Each of these bugs was put back by itself. The seed is the first that failed, of 100 to 139 or, for the charter, to 159. Seeds do not fix the order of goroutines, so another run may name another.
 
@@ -100,4 +107,5 @@ The seeds draw no full disk, no slow put, no reader beside a running archive, an
 - A lost or damaged part of any epoch but a run's first is seen only by the scrub, or by a second listing in the same process. A deletion that comes before that can take the last sound backup.
 - Only the archive that finds damage leaves that object out of its surveys. The others report it as whole until it has been stored again.
 - A run with a hole, or with a shard lacking, is listed from there on for each report. That grows by two pages an hour while nobody mends it.
+- A successor's shards are looked at only at two epochs. If one was split and merged again in between, a removed run may go with past epochs of its neighbour's keys that the neighbour lacks.
 - If only some keys are still wanted, a removed archive's run expires even though it was the last backup of the others.

@@ -201,8 +201,10 @@ func (v *surveyor) lackedDue(ctx context.Context, t *tally, x reach, keys []wire
 		for _, piece := range bounds.Pieces(some) {
 			var unbroken, whole []wire.Epochs
 			for _, other := range later {
-				if has, known := v.rangeOf(other.run.ID()); other.run.ID().Archive == id.Archive || known && has.Has(piece.Lo) {
-					y := v.reachOf(other)
+				y := v.reachOf(other)
+				if has, err := v.standsIn(ctx, other, id, piece, due.Among(y.whole)); err != nil {
+					return nil, err
+				} else if has {
 					unbroken, whole = append(unbroken, wire.Epochs{First: other.run.first, End: y.unbrokenEnd}), append(whole, y.whole...)
 				}
 			}
@@ -210,6 +212,25 @@ func (v *surveyor) lackedDue(ctx context.Context, t *tally, x reach, keys []wire
 		}
 	}
 	return wire.SetOf(lacked...), nil
+}
+
+// standsIn reports whether a run has a piece of another's keys at some epochs. A removed archive's keys are known only as whole
+// shards, which reach into its neighbours' ranges. Its successor's do so too, as far as the first and the last of those epochs show.
+func (v *surveyor) standsIn(ctx context.Context, t *tally, other RunID, piece wire.KeyRange, epochs wire.EpochSet) (bool, error) {
+	keys, known := v.rangeOf(t.run.ID())
+	if t.run.ID().Archive == other.Archive || known && keys.Has(piece.Lo) {
+		return true, nil
+	} else if _, listed := v.rangeOf(other); listed || !known || len(epochs) == 0 {
+		return false, nil
+	}
+	for _, epoch := range []uint64{epochs[0].First, endOf(epochs) - 1} {
+		if keys, err := t.readKeys(ctx, epoch); err != nil && !isLoss(err, local) {
+			return false, err
+		} else if err != nil || !keys.Has(piece.Lo) || !bytes.Equal(page.MinBound(keys.Hi, piece.Hi), piece.Hi) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // errUnlisted means that a place does not list a run's folder.

@@ -114,6 +114,22 @@ func TestARemovedArchivesRunNeedsOnlyTheWantedKeysReplaced(t *testing.T) {
 	}
 }
 
+func TestARemovedArchivesShareOfANeighboursKeysNeedsNoCopyByThatNeighbour(t *testing.T) {
+	shard := wire.KeyRange{Lo: []byte("h")}
+	s := newSite(t, left, shard, shard)
+	removed, due := s.run(2, 0, 20), wire.EpochSet{{First: 10, End: wire.NoEpoch}}
+	s.run(1, 20, 30)
+	s.run(3, 10, 30)
+	q := Query{Key: s.key, Ranges: map[wire.Peer]wire.KeyRange{wire.Archive(1): left, wire.Archive(3): right}}
+	if err := s.shelf(1).Discard(t.Context(), q, removed.ID(), due); err != nil || s.count(removed) > 0 {
+		t.Errorf("got %v, and %d objects", err, s.count(removed))
+	}
+	s.ranges[wire.Archive(2)] = wire.KeyRange{Lo: []byte("c")}
+	if err := s.shelf(1).Discard(t.Context(), q, s.run(2, 1, 20).ID(), due); !errors.Is(err, ErrNeeded) {
+		t.Errorf("with keys that no later run has: got %v", err)
+	}
+}
+
 func TestNoListingThatIsShortHasARunDeleted(t *testing.T) {
 	for short := 1; short <= 4; short++ {
 		s, n := newSite(t, wire.KeyRange{}), 0
