@@ -20,4 +20,4 @@ With `--domain-per-host`, 21 volunteers would have left a committee of ten that 
 
 The ledger did not know who was a volunteer. A node's `Tenure`, which format 6 stores and only sealers used, now says so. The sealer that answers a join sets it by a second amendment, which 17d23150 applies alike, before it gives the node its certificate.
 
-**What is left from 17d23150.** A volunteer that joined through a sealer of that release has no such mark. It is known by the domain of its invitation for as long as that is open, and not at all with `--domain-per-host`. The changelog has the step: remove those nodes, and let them join again.
+**What is left from 17d23150.** A volunteer that joined through a sealer of that release has no such mark. It is known by the domain of its invitation for as long as that is open and [has admitted a node without the mark](own-bulk-invitation-makes-volunteers-keepers.md), and not at all with `--domain-per-host`. The changelog has the step: remove those nodes, and let them join again.

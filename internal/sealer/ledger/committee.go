@@ -62,14 +62,8 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 // mayKeep returns which nodes may become keepers. Each keeper raises the quorums for good, and a volunteer may leave
 // at any time. So volunteers are left out, unless the other nodes are too few for a committee.
 func (s *State) mayKeep() func(*Node) bool {
-	// Volunteers that release 17d23150 admitted are known only by their invitation's domain.
-	open := map[string]bool{}
-	for _, i := range s.Invitations {
-		if i.Admitted > 0 && i.Place.Domain != "" {
-			open[i.Place.Domain] = true
-		}
-	}
-	own := func(n *Node) bool { return !n.drained() && !n.IsVolunteer() && !open[n.Domain] }
+	unmarked := s.unmarkedVolunteers()
+	own := func(n *Node) bool { return !n.drained() && !n.IsVolunteer() && unmarked[n.Domain] <= 0 }
 	domains := map[string]bool{}
 	for _, n := range s.Nodes {
 		if n != nil && n.Standing != Gone && n.BootCount > 0 && own(n) {
@@ -79,6 +73,23 @@ func (s *State) mayKeep() func(*Node) bool {
 		}
 	}
 	return func(n *Node) bool { return !n.drained() }
+}
+
+// unmarkedVolunteers counts, by domain, the nodes that open invitations have admitted through release 17d23150. Nothing else
+// tells those from the operator's own, which may share a domain with marked ones. A node gets its mark before it first runs.
+func (s *State) unmarkedVolunteers() map[string]int {
+	unmarked := map[string]int{}
+	for _, i := range s.Invitations {
+		if i.Admitted > 0 && i.Place.Domain != "" {
+			unmarked[i.Place.Domain] += int(i.Admitted)
+		}
+	}
+	for i := 0; i < len(s.Nodes) && len(unmarked) > 0; i++ {
+		if n := s.Nodes[i]; n != nil && (n.IsVolunteer() || n.BootCount == 0) && unmarked[n.Domain] > 0 {
+			unmarked[n.Domain]--
+		}
+	}
+	return unmarked
 }
 
 // domain returns the node's failure domain. One without any is in a domain of its own.

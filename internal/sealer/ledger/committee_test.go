@@ -203,12 +203,29 @@ func TestVolunteersAreKeepersOnlyWhereTheOwnNodesAreTooFew(t *testing.T) {
 func TestAnOpenInvitationsDomainLosesItsKeeper(t *testing.T) {
 	l := started(t)
 	own := settleKeepers(t, l, nil)
-	l.putNode(wire.PeerInfo{ID: 6, Domain: "volunteers"})
+	l.setNode(&Node{PeerInfo: wire.PeerInfo{ID: 6, Domain: "volunteers"}, BootCount: 1})
 	if got := settleKeepers(t, l, nil); !slices.Contains(got, 6) {
 		t.Fatalf("the keepers are %v, want the new node among them", got)
 	}
 	l.Invitations = []Invitation{{Place: wire.PeerInfo{Domain: "volunteers"}, Machines: 5, Admitted: 1}}
 	if got := settleKeepers(t, l, map[wire.Peer]time.Duration{6: KeeperAbsence}); !slices.Equal(got, own) {
 		t.Errorf("the keepers are %v, want %v", got, own)
+	}
+}
+
+func TestAnOpenInvitationToAnOwnDomainLeavesItsKeeper(t *testing.T) {
+	l := started(t)
+	own := settleKeepers(t, l, nil)
+	l.putNode(wire.PeerInfo{ID: 6, Domain: "volunteers"}.AsVolunteer())
+	for _, p := range own {
+		added := wire.PeerInfo{ID: 6 + p, Domain: l.Node(p).Domain}
+		l.Invitations = append(l.Invitations, Invitation{Place: wire.PeerInfo{Domain: added.Domain}, Machines: 5, Admitted: 1})
+		// The mark follows the join.
+		for _, n := range []*Node{{PeerInfo: added}, {PeerInfo: added.AsVolunteer(), BootCount: 1}} {
+			l.setNode(n)
+			if got := settleKeepers(t, l, map[wire.Peer]time.Duration{added.ID: time.Duration(1-n.BootCount) * KeeperAbsence}); !slices.Equal(got, own) {
+				t.Fatalf("beside %+v the keepers are %v, want %v", n.PeerInfo, got, own)
+			}
+		}
 	}
 }
