@@ -40,7 +40,7 @@ type filler struct {
 	stride   uint64
 	// untried are the epochs that were passed over behind the last one that failed.
 	untried wire.EpochSet
-	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
+	// beyondItself were passed over while no other archive had them. They are not tried again until one does, unless it is unsure.
 	beyondItself wire.EpochSet
 	// unsure says that a source has failed for a reason that may pass, since beyondItself was last emptied.
 	unsure bool
@@ -208,6 +208,9 @@ func (f *filler) beginStep(offered offers) {
 	}
 	if again {
 		f.passed, f.stride, f.replayFrom = nil, 0, nil
+		if f.unsure {
+			f.unsure, f.beyondItself = false, nil
+		}
 		f.noteAttempt(func(made attempts) { clear(made.failed) })
 	}
 }
@@ -255,7 +258,8 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	}
 	p := f.puller
 	err = pull(p)
-	if f.unsure = f.unsure || someSaid(err, wire.Waiting); err == nil {
+	if f.unsure = f.unsure || mayPass(err); err == nil {
+		f.unsure = f.unsure || slices.ContainsFunc(p.lacked, func(c *change) bool { return mayPass(c.err) })
 		if len(p.lacked) > 0 && !slices.ContainsFunc(p.lacked, func(c *change) bool { return !isLasting(c.err) }) {
 			f.noteRefused(p.epoch - 1)
 		}
@@ -308,6 +312,12 @@ func (f *filler) noteReplay(v *volume.Volume, from uint64) {
 func awaitsBucket(err error) bool {
 	failures, _ := errors.AsType[unsupplied](err)
 	return bucket.MayPass(errors.Join(failures...))
+}
+
+// mayPass reports whether some source may yet give what it has failed to. An object that the server cannot read may come back.
+func mayPass(err error) bool {
+	failures, _ := errors.AsType[unsupplied](err)
+	return someSaid(err, wire.Waiting) || errors.Is(errors.Join(err, errors.Join(failures...)), bucket.ErrUnreadable)
 }
 
 func mayBeDamage(err error) bool {

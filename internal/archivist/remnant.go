@@ -21,12 +21,7 @@ func (f *filler) purgeDamaged(ctx context.Context) (busy bool, err error) {
 		return v.Damaged() && !v.BeingWritten() && v.Unopened() == nil && v != f.library.Last() && v.Epochs().End <= f.heldFrom() &&
 			slices.ContainsFunc(all, func(other *volume.Volume) bool { return f.holdsPurged(other) && (other == v || f.isBase(other, v)) })
 	})
-	if i < 0 {
-		return false, nil
-	} else if f.unsure {
-		if time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval {
-			f.unsure, f.beyondItself = false, nil // The next step begins a round.
-		}
+	if i < 0 || f.unsure {
 		return false, nil
 	}
 	s := &salvage{filler: f, from: all[i], sums: map[uint32]bool{}, keys: f.directory.Load().Find(f.cfg.Self).Keys}
@@ -59,7 +54,7 @@ type salvage struct {
 
 // ok reports whether err is nil.
 func (s *salvage) ok(err error) bool {
-	if err != nil && (failureOf(err).Code == wire.Waiting || someSaid(err, wire.Waiting) || errors.Is(err, volume.ErrDeleted)) {
+	if err != nil && (failureOf(err).Code == wire.Waiting || mayPass(err) || errors.Is(err, volume.ErrDeleted)) {
 		s.passing = err
 	}
 	return err == nil

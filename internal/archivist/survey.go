@@ -177,7 +177,7 @@ func (a *Archive) reviewBackup() wire.Backup {
 	}
 	b.Age = time.Duration(d.Epoch-min(d.Epoch, since)) * a.cfg.Settings.EpochInterval
 	if held := a.statements.Annexed(); held != nil && held.Epoch+a.cfg.Settings.EpochsFor(wire.ReportEpochs) >= d.Epoch {
-		if root, err := a.Root(since); err == nil {
+		if root, err := a.Root(since); err == nil && since > 0 { // The first root has no time.
 			b.Age = max(0, held.Time.Sub(root.Time))
 		}
 	}

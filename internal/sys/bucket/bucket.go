@@ -46,7 +46,7 @@ type Entry struct {
 var (
 	// ErrUnreadable means that the server keeps failing to give one object, while it gives others. Store that object again,
 	// or do without it as if it were damaged. It may yet come back, so this never justifies a deletion.
-	ErrUnreadable = errors.New("the server cannot read the object")
+	ErrUnreadable = errors.New("the server cannot read the object, which may pass")
 	// ErrSilent is a bucket's fault. It says nothing of the objects, so try again later.
 	ErrSilent = errors.New("does not answer")
 	// ErrRefused is the same for a bucket that answers with an error.

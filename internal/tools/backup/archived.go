@@ -118,7 +118,11 @@ func (e *Export) errDamaged(faults []error, left *objects.Findings) error {
 	if left.RecordsEnd > 0 {
 		advice = fmt.Sprintf("the newest that is left to try is --epoch %d", left.RecordsEnd-1)
 	}
-	return fmt.Errorf("%s: %w", e.Dir, damaged(fmt.Errorf("%w; %s", errors.Join(faults...), advice)))
+	fault := errors.Join(faults...)
+	if errors.Is(fault, bucket.ErrUnreadable) {
+		advice = "run this again once the server is well; only if the object is lost for good, " + advice
+	}
+	return fmt.Errorf("%s: %w", e.Dir, damaged(fmt.Errorf("%w; %s", fault, advice)))
 }
 
 // A runError says that a run is of no use from an epoch on.

@@ -53,7 +53,7 @@ func sameShard(a, b verify.Shard) bool {
 
 // damaged marks err as a fault in a file's bytes.
 func damaged(err error) error {
-	if err == nil || errors.Is(err, verify.ErrInvalid) {
+	if err == nil || errors.Is(err, verify.ErrInvalid) || errors.Is(err, bucket.ErrUnreadable) { // The last says nothing of the bytes.
 		return err
 	}
 	return fmt.Errorf("%w: %w", verify.ErrInvalid, err)

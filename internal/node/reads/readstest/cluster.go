@@ -39,6 +39,8 @@ type Options struct {
 	LogEpochs   uint64
 	MemoryBytes int64 // of each read path and of each store
 	Gate        *sched.Gate
+	// FirstRootTime is the RootTime of epoch 0.
+	FirstRootTime time.Time
 }
 
 // A Cluster is a registry in one process. Its methods must not overlap, but
@@ -147,7 +149,9 @@ func New(tb testing.TB, o Options) *Cluster {
 		state.Primary = state.Members[0]
 		c.shards = append(c.shards, state)
 	}
+	c.RootTime = o.FirstRootTime
 	c.seal(slices.Clone(c.shards))
+	c.RootTime = time.Time{}
 	return c
 }
 
