@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (31)
+## Bugs: open (32)
 
 ### Lost data
 
@@ -13,6 +13,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Wrong answer
 
 - [After roots have stopped, a search by time can give a root that no reader had yet](bugs/at-gives-a-root-from-the-future.md)
+
+### Hang
+
+- [A sealer whose disk a hold has filled stays down after the hold](bugs/hold-leaves-a-sealer-full.md)
 
 ### Broken promise
 
@@ -88,7 +92,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (822)
+## Bugs: fixed (826)
 
 ### Lost data
 
@@ -172,6 +176,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose shards had outgrown its memory copied no pins](bugs/outgrown-node-copies-no-pins.md)
 - [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
 - [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
+- [An object that was unreadable for minutes left a gap, and a purge then deleted it](bugs/partial-outage-leaves-a-lasting-gap.md)
 - [After `set-bucket`, a backup that lacked objects counted as whole](bugs/parts-stay-in-the-old-bucket.md)
 - [A paused sealer could be replaced while it had the last copy of a slice of the opening key](bugs/paused-sealer-is-replaced.md)
 - [`pin` counts a new learner as a copy](bugs/pin-counts-a-new-learner.md)
@@ -470,6 +475,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One repeated write stopped all writes to a shard that had a quorum for 11 s](bugs/one-retry-stalls-a-shard.md)
 - [A node that has outgrown its memory never learns of deletes, and stays out of service](bugs/outgrown-node-misses-deletes.md)
 - [The override elected a survivor that was behind, when the one with everything answered a little later](bugs/override-elects-the-shorter-log.md)
+- [An invitation for many to one of the operator's racks made volunteers keepers again](bugs/own-bulk-invitation-makes-volunteers-keepers.md)
 - [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
 - [Beside a lost pin, a damaged former holder keeps a shard's members from being `ready`](bugs/ready-waits-for-a-damaged-former-holder.md)
 - [The command ready waited ten minutes for a sealer that had been replaced](bugs/ready-waits-for-a-retired-sealer.md)
@@ -615,6 +621,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A far or slow TypeScript reader never found a checkpoint that all its relays had](bugs/far-ts-reader-finds-no-common-checkpoint.md)
 - [A relay's fast witness hid its slow one from a client that pools cosignatures](bugs/fast-witness-hides-a-slow-one.md)
 - [An archive that copied from a damaged one never got the sound epochs after the damage](bugs/filler-skips-sound-epochs.md)
+- [A backup that had only the first epoch was 57 years behind](bugs/first-epoch-dates-a-backup.md)
 - [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
 - [A client's first read could take twice `ReadTimeout`](bugs/first-read-takes-20s.md)
 - [A new Go client's reads fail if thousands begin at once, and no relay has all the witnesses](bugs/first-reads-queue-at-divided-relays.md)
@@ -744,6 +751,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Under a rate, a range's delete with an old config never got past a run of versions](bugs/paced-delete-stops-at-versions.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
 - [An archive that lacks a shard in some epoch can never be removed](bugs/partial-epochs-block-removal.md)
+- [In a partial outage, commands called a sound backup false and advised an old epoch](bugs/partial-outage-passes-for-forgery.md)
 - [The sound shards of an epoch that was both partial and damaged were not copied](bugs/partial-rotten-epochs-not-copied.md)
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
 - [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)

@@ -127,3 +127,16 @@ A tester, a model that wrote none of these changes, read them. Its verdicts are 
 | The drills accept the one warning of an archive that was behind, with the `--epoch` that it names | Sound. That refusal is new, the base is the same as before, and three tests still need a script to pass without the flag |
 | Those three run without merges, and the test of a second restore waits for the backup before its power cut | A lighter workload, for that same new refusal. The three are new, and no check changed. The other drills keep their merges |
 | Two of three sealers must stop at a branch just after a start, from three | Eased after a failure, in a new test. The third has no ledger to judge by, cannot seal alone, and is told again if it finds a group |
+
+## The tests of the hold and of buckets, after 17d23150
+
+A reviewer, also a model that wrote none of the changes, read these. Its verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The simulator's tests that a node's disk, quota or memory ends a hold are replaced | Sound. They demanded a loss. Every fault that was not to end a hold still may not, and full nodes must now refuse puts, prove the held epochs, and resume. No test has a quota that the hold has used up |
+| A former holder with the last copy of held epochs keeps its shard | Stricter |
+| The real processes' test of full nodes has three of them, from one of five | Sound, and it checks more. Five full nodes behaved too, in runs by hand |
+| The tests of a sealer that is short of room now need a majority of such | They follow the design, but nothing was left to show what becomes of one. It stays down: [an open bug](bugs/hold-leaves-a-sealer-full.md) |
+| The unit tests of the forecast and of a store's past are deleted | Sound. Their code is gone, and the count of the edits' memory keeps its test and its limits |
+| A bucket's listings get three bad pages, from one | Stricter |

@@ -76,3 +76,12 @@ These earlier leads were run once each, on real processes.
 - A piped watch of release 17d23150 cannot read the confirmations of today's `import`. The copy stayed exact, but the next run repeated its steps and waited a minute.
 - A publisher's config lacks a prefix that is kept later, so its `delete --prefix` there took 19 s in place of 2 s.
 - The other scripted tests of TypeScript's publisher go by real time, and need a statement that is at most 10 s old.
+
+## Holds, buckets and volunteers
+
+These come from later changes, and were only read.
+
+- A block of roots that is unreadable for a while makes a recovery's plan say that the backup lacks those roots, with no word that this may pass.
+- `PutCharter` deletes an unreadable charter whatever its epoch.
+- While one of three own machines is drained or replaced, `--domain-per-host` volunteers become keepers, and roots stop if many then leave.
+- Nobody tried deletes for a whole hour beside a hold that has filled memory, or measured what storing each cut at once costs quiet nodes.

@@ -4,7 +4,7 @@ Kind: lost data
 Found by: a tester (a model), on real processes
 Test: `TestAnObjectThatWasUnreadableForAWhileCostsNoEpoch`
 
-**How it showed.** An only archive had lost its disk, and was copying its past from its bucket. One object gave 503 for 150 s, while the others could be read. Its epoch stayed a gap after the server was well again.
+**How it showed.** An only archive had lost its disk, and was copying its past from its bucket. One object gave 503 for 150 s, while the others could be read. After the server was well again, `archives` showed a gap and a damaged volume for as long as it was watched.
 With a purge of earlier epochs meanwhile, the archive deleted the whole run, and with it the only copy of that epoch.
 
 **Cause.** The filler took an [unreadable object](../failed-requests.md#when-an-object-is-unreadable) for a damaged one. It never came back to an epoch that only its own objects had, unless a purge was waiting and a source had asked for patience.

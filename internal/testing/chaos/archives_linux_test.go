@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/testing/e2e"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // An archived is a cluster with one archive and a window of shortWindow epochs.
@@ -159,6 +160,21 @@ func TestSealersThatAHoldLeavesNoRoomEndIt(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestASealerThatAHoldHasFilledReturnsOnceItEnds(t *testing.T) {
+	a := startArchived(t)
+	p := a.Sealers[0]
+	supervise(p)
+	fill, _ := a.moveToSmallDisk(t, p)
+	held := a.hold(t)
+	a.await(t, func(epoch uint64, _ client.Archive) bool { return epoch > held+50 })
+	fill() // The held tables would be room enough.
+	awaitEndAndWaitForRoom(t, p)
+	e2e.Check(t, a.Archives[0].Start())
+	a.await(t, func(_ uint64, archive client.Archive) bool { return archive.LagEpochs < 25 })
+	a.putLongAgo(t, "later")
+	known.Bug(t, "hold-leaves-a-sealer-full", p.Ready(t.Context()))
 }
 
 // leaveRoom fills all of p's small disk but so many bytes.
