@@ -70,6 +70,29 @@ This is one pair on the busy machine, with 9,000 writes a second and a burst of 
 Both had two more changes, which we did not time by themselves. A pressed node charges a request that waits up to 120 us and not 40, which is what HTTP, refusals and Go's scheduler took for each in run 9.
 And on full machines a shard gets its first caches only after an epoch of many reads, since a backlog that is let in passes for a flood.
 
+## The last checks
+
+These are all the runs of the two scripts that first showed the bugs, on the busy machine.
+
+| With 3 million records | Before | The last 30 s of three times that | Shards with caches |
+|---|--:|--:|--:|
+| Run 9's program | 8,400 of 14,000, so the run ended there | | |
+| With free cores counted whole, at a load of 600 on the machine | 8,900 of 10,000 | 6,200 | 2 |
+| The final one | 12,700 | 11,000 | 1 |
+
+| Three nodes with 128 shards | Peak | Sealed at three times that | Reads failed, % |
+|---|--:|--:|--:|
+| Run 9's program, twice | 10,000; 13,000 | 15,900; 15,400 | 0; 1.0 |
+| With free cores counted whole, twice | No rate kept the limits | | |
+| The final one | 13,000 | 17,500 | **19** |
+| With a share that follows the jobs' time alone, which was dropped | 13,000 | 13,900 | **31** |
+
+**So in that shape the writes hold, and the reads do not.** One run with the gate always open served them all, but sealed only 6,100 just after a restart.
+Reads seem to get about half of what the gate should allow them, and we did not find out why. The client's window, which narrows to three requests when replies are slow, is the first suspect.
+
+One hot shard was offered 15,000 reads and 3,000 writes a second, on six nodes and two cores. The old program served 11,700 reads twice, and the new 9,700 and 12,400.
+The acknowledgements' p99 was 3.4 and 3.1 s, against 3.0 and 2.6. We did not compare the peaks within the limits.
+
 ## Wrong guesses
 
 **The window was not at fault.** We expected late batches to shrink it in `Speed.Finished`. But the limit that nodes showed, 280 writes a second, was simply the speed of jobs that had a tenth of the process.

@@ -4,7 +4,7 @@ Kind: broken promise
 Found by: a tester (a model), in runs at the limits
 Test: `TestKnownReadsThatCannotBeServedInTimeFailAtOnce`
 
-**How it shows.** At three times the peak, most reads are late by seconds.
+**How it shows.** At three times the peak, most reads are late by seconds. On three nodes with 128 shards a fifth then failed, while a third more writes were sealed than at the peak.
 
 **Cause.** A node refuses a read that would wait there for over 0.1 s. But the Go client has only a few requests on their way to a node, and keeps the rest in a queue that the node cannot see. Only their timeout bounds that.
 
