@@ -197,6 +197,9 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 		}
 	}
 	run := watchlog.Run{Source: w.source(), Spans: w.watcher.State().Spans(), CatchUp: w.catchUp}
+	if w.bounded {
+		run.UntilEnd = w.until + 1
+	}
 	if saved != nil {
 		run.Repeats, err = w.repeatsChanges()
 	}

@@ -74,14 +74,14 @@ func (w *watch) registerCopy(ctx context.Context, run watchlog.Run) error {
 	case errors.Is(err, watchlog.ErrOtherCopy):
 		return usageErrorf("%w, and this one would get only the later changes. Give it a new --state and --initial, "+
 			"or --since the epoch up to which it is whole, as after a restore", err)
+	case errors.As(err, new(*watchlog.EarlyEndError)):
+		return usageErrorf("%w", err)
 	case isGap && gap.End == 0 && !gap.Lost:
 		return fmt.Errorf("%w. If an import elsewhere has read them, first run that pipe once more, which knows what the copy has", w.copy.advise(err, w.log.Printed().Signed.Epoch+1))
 	case err != nil:
 		return w.copy.advise(err, 0)
 	}
-	if w.owed = r.Owed(); w.owed > w.until {
-		return usageErrorf("the copy may have changes of epoch %d, which is after --until", w.owed)
-	}
+	w.owed = r.Owed()
 	if w.copy.pollForLoss(ctx); r.Inherits {
 		return w.copy.outlastEarlierRun(ctx)
 	}

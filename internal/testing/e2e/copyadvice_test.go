@@ -215,3 +215,29 @@ func TestACopyOfTheLastReleaseGoesOn(t *testing.T) {
 		}
 	}
 }
+
+// The copy would have the older value of one key, beside a key that came later.
+func TestAStateThatWasPutBackMayNotEndBeforeWhatTheCopyHas(t *testing.T) {
+	t.Parallel()
+	for name, way := range map[string]string{"into": byInto, "pipe": byPipe} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := copier{T: t, from: Start(t, longWindow), to: Start(t, shortWindow).ConfigPath(), dir: t.TempDir()}
+			c.put("a", "1")
+			c.want("", "--initial --state state", way)
+			backup := readFile(t, filepath.Join(c.dir, "state"))
+			until := putText(t, c.from, watched+"a", "2")
+			c.put("a", "3")
+			c.put("b", "1")
+			c.want("", "--state state", way)
+			Check(t, os.WriteFile(filepath.Join(c.dir, "state"), backup, 0o600))
+			out, err := c.command(t.Context(), fmt.Sprint("--state state --until ", until), way).CombinedOutput()
+			if err == nil || !strings.Contains(string(out), "which is after --until") {
+				t.Errorf("got %v and %s, want a refusal", err, out)
+			}
+			Check(t, c.differs())
+			c.want("", "--state state", way)
+			Check(t, c.differs())
+		})
+	}
+}

@@ -54,6 +54,8 @@ type Offer struct {
 	// Source names the watched registry together with those keys, and CatchUp says that the run passes over epochs by choice.
 	Source  string `json:"source,omitempty"`
 	CatchUp bool   `json:"catch_up,omitempty"`
+	// UntilEnd is one more than the epoch at which the run is to stop, or zero if it has none.
+	UntilEnd uint64 `json:"until_end,omitempty"`
 	// Mark is what a reader has last confirmed. It stands in for a bookmark that is gone.
 	Mark []byte `json:"mark,omitempty"`
 	// OfFiles says that the state has no feed, since it has only been printed to files. Feed is then

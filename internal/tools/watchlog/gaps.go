@@ -45,6 +45,13 @@ func (e *WalkError) Error() string {
 	return fmt.Sprintf("the copy may have changes up to epoch %d that this watch's state does not know of, and a net difference may not undo those", e.Until)
 }
 
+// An EarlyEndError says that a run was refused, since it would stop before Epoch, of which the copy may have changes.
+type EarlyEndError struct{ Epoch uint64 }
+
+func (e *EarlyEndError) Error() string {
+	return fmt.Sprintf("the copy may have changes of epoch %d, which is after --until", e.Epoch)
+}
+
 // A NotEmptyError says that a copy which has stopped is being made anew, and still has Key. Gaps is the pattern of the files that remember the stop.
 type NotEmptyError struct {
 	Key  []byte

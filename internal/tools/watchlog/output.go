@@ -97,6 +97,8 @@ func (o *Output) RegisterCopy(ctx context.Context, c *Confirmer, run Run) (*Regi
 	o.copy = &Registration{owner: c, run: o.run}
 	if err := o.copy.resume(ctx, offer); err != nil {
 		return nil, err
+	} else if err := o.copy.checkEnd(offer); err != nil {
+		return nil, err
 	}
 	f := o.log.feed
 	f.into = c.Target
@@ -122,6 +124,7 @@ var ErrOtherCopy = errors.New("this state has been used to write a copy into ano
 type Run struct {
 	Source           string
 	Spans            []verify.Span
+	UntilEnd         uint64
 	Repeats, CatchUp bool
 }
 
@@ -149,7 +152,7 @@ func (o *Output) offer(run Run) Offer {
 	offer := Offer{
 		Run: o.run, Repeats: run.Repeats, Source: run.Source, CatchUp: run.CatchUp, AtEnd: o.atEnd(), ReachedEnd: o.log.state.Signed.Epoch + 1,
 		Feed: f.name, ChangedEnd: f.changedEnd, UnconfirmedEnd: f.unconfirmedEnd, LeapEnd: f.leapEnd, BeginEnd: f.beginEnd, Mark: []byte(f.mark),
-		AfterFiles: f.afterFiles,
+		AfterFiles: f.afterFiles, UntilEnd: run.UntilEnd,
 	}
 	if offer.AtEnd == 0 {
 		offer.Spans = run.Spans[:min(len(run.Spans), maxOfferedSpans)]

@@ -69,7 +69,7 @@ type Registration struct {
 }
 
 // Register has the watch keep each step until it is confirmed, if it can be reached. It first waits for an earlier run's
-// reader to end. It returns a *GapError, a *WalkError, a *NotEmptyError or [ErrPassedOver] if the run may leave the copy wrong.
+// reader to end. It returns a *GapError, a *WalkError, an *EarlyEndError, a *NotEmptyError or [ErrPassedOver] if the run may leave the copy wrong.
 // An offer is input, so nothing is written to the file that it names unless that has its run already.
 func (c *Confirmer) Register(ctx context.Context, offer Offer) (_ *Registration, err error) {
 	r := &Registration{owner: c, run: offer.Run[:min(len(offer.Run), maxRunBytes)]}
@@ -87,10 +87,20 @@ func (c *Confirmer) Register(ctx context.Context, offer Offer) (_ *Registration,
 		return nil, err
 	} else if err := r.resume(ctx, offer); err != nil {
 		return nil, err
+	} else if err := r.checkEnd(offer); err != nil && !r.ofFile { // Later files may have the rest.
+		return nil, err
 	} else if until := r.Owed(); until > 0 && offer.CatchUp {
 		return nil, &WalkError{until}
 	}
 	return r, nil
+}
+
+// checkEnd refuses a run that would leave older values beside some that the copy has of later epochs.
+func (r *Registration) checkEnd(offer Offer) error {
+	if owed := r.Owed(); offer.UntilEnd > 0 && owed >= offer.UntilEnd {
+		return &EarlyEndError{owed}
+	}
+	return nil
 }
 
 // begin tells the watch that it has a reader, if the file at path could be locked.
