@@ -11,4 +11,4 @@ Test: `TestFounding`
 **Fix.** A sealer that has kept nothing names another that has, and says to run `ready` on that one's machine. If that lacks the base too, it says so itself.
 A first version named only a sealer whose stance showed the base as kept. That failed on real processes, since after a power cut a stance is behind its sealer's log.
 
-**Doubt.** A sealer with an old disk that is not empty still uses the earlier words. To do better, a stance must carry the end of its log, or what its sealer waits for.
+An old disk that is not empty [had the same bug](old-sealer-says-the-log-is-gone.md).

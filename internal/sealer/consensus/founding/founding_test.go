@@ -117,6 +117,7 @@ func TestFounding(t *testing.T) {
 		}
 	}
 	const none, allowed, over = wire.FirstStartUnallowed, wire.FirstStartAllowed, wire.FirstStartOver
+	const notHere = "; sealer-1 lacks that, and 'ready' on the other sealers' machines says whether they do too"
 	falsely := func(s *scene) { s.registers[1].Mark.LogMark = mark(2, 4) }
 	for name, c := range map[string]struct {
 		arrange func(*scene)
@@ -154,10 +155,11 @@ func TestFounding(t *testing.T) {
 		"two sealers are calm":    {arrange: func(s *scene) { s.stances[sealers[1]].Troubled, s.stances[sealers[2]].Troubled = false, false }, awaits: "1 more of the sealers sealer-2,sealer-3"},
 		"two sealers cannot sync": {arrange: func(s *scene) { s.registers[sealers[1]], s.registers[sealers[2]] = nil, nil }, awaits: "1 more of the sealers sealer-2,sealer-3"},
 		"another is busy":         {arrange: func(s *scene) { s.stances[sealers[2]].Busy = true }, awaits: "the sealers to choose a leader"},
-		"the log is too short":    {arrange: func(s *scene) { s.registers[4].Mark.Index = 11 }, awaits: "a sealer whose disk has the log up to entry 11"},
+		"the log is too short":    {arrange: func(s *scene) { s.registers[4].Mark.Index = 11 }, awaits: "a sealer whose disk has the log up to entry 11" + notHere},
+		"its own disk is old":     {arrange: func(s *scene) { s.registers[4].Mark.Index, s.stances[sealers[1]].Kept.Index = 11, 11 }, awaits: "a sealer whose disk has the log up to entry 11" + notHere},
 		"its own disk is empty":   {arrange: func(s *scene) { s.registers[4].Mark.Index, s.stances[sealers[0]].Kept = 11, wire.LogMark{} }, awaits: "sealer-2, or another whose disk has the log, since that of sealer-1 is empty; 'ready' on its machine says what it needs"},
-		"a node has a later root": {arrange: func(s *scene) { s.laterRoot = true }, awaits: "a sealer whose disk has the newest root that the nodes hold"},
-		"it turns out too short":  {arrange: func(s *scene) { at(s, founding.Preparing, func() { s.registers[1].Mark.Index = 11 }) }, awaits: "a sealer whose disk has the log up to entry 11", prepares: true},
+		"a node has a later root": {arrange: func(s *scene) { s.laterRoot = true }, awaits: "a sealer whose disk has the newest root that the nodes hold" + notHere},
+		"it turns out too short":  {arrange: func(s *scene) { at(s, founding.Preparing, func() { s.registers[1].Mark.Index = 11 }) }, awaits: "a sealer whose disk has the log up to entry 11" + notHere, prepares: true},
 		"keepers miss the ballot": {arrange: func(s *scene) { at(s, founding.Preparing, func() { gone(s, 3, 4) }) }, awaits: "1 more of the keepers node-3,node-4", prepares: true},
 		"keepers miss the base":   {arrange: func(s *scene) { at(s, founding.Marking, func() { gone(s, 2, 3, 4) }) }, awaits: "2 more of the keepers node-2,node-3,node-4", prepares: true},
 
@@ -169,14 +171,14 @@ func TestFounding(t *testing.T) {
 
 		"a false group":                {arrange: falsely, base: mark(3, 7)},
 		"a false group, a dead keeper": {arrange: func(s *scene) { falsely(s); gone(s, 4) }, awaits: "1 more of the keepers node-4, since the marks of node-1 are gone"},
-		"a false group with a sealer":  {arrange: func(s *scene) { falsely(s); s.stances[sealers[2]].Kept = mark(2, 4) }, awaits: "a sealer whose disk has the log up to entry 4"},
+		"a false group with a sealer":  {arrange: func(s *scene) { falsely(s); s.stances[sealers[2]].Kept = mark(2, 4) }, awaits: "a sealer whose disk has the log up to entry 4" + notHere},
 		"a false group by one's word": {arrange: func(s *scene) {
 			falsely(s)
 			s.stances[sealers[1]].Kept.Index, s.stances[sealers[2]].Kept.Index = 4, 4
-		}, awaits: "a sealer whose disk has the log up to entry 4"},
+		}, awaits: "a sealer whose disk has the log up to entry 4" + notHere},
 
 		"an upgrade":                     {arrange: func(s *scene) { s.upgrading(9, 9, 8) }, base: mark(1, 10)},
-		"an upgrade of a shorter log":    {arrange: func(s *scene) { s.upgrading(8, 9, 8) }, awaits: "a sealer whose disk has the log"},
+		"an upgrade of a shorter log":    {arrange: func(s *scene) { s.upgrading(8, 9, 8) }, awaits: "a sealer whose disk has the log" + notHere},
 		"an upgrade without one sealer":  {arrange: func(s *scene) { s.upgrading(9, 9, 9); gone(s, sealers[2]) }, awaits: "sealer-3, since an upgrade compares the logs of all sealers"},
 		"an upgrade without a lost one":  {arrange: func(s *scene) { s.upgrading(9, 9, 9); gone(s, sealers[2]); s.stances[sealers[1]].Lost = sealers[2:] }, base: mark(1, 10)},
 		"an upgrade with one empty disk": {arrange: func(s *scene) { s.upgrading(9, 9, 0); s.stances[sealers[2]].Partial = true }, base: mark(1, 10)},
@@ -193,8 +195,8 @@ func TestFounding(t *testing.T) {
 		"an upgrade that another sealer has taken": {arrange: func(s *scene) {
 			s.upgrading(9, 0, 8)
 			s.stances[sealers[1]].Kept = wire.LogMark{Ballot: wire.Ballot{Count: 1}, Index: 12}
-		}, awaits: "a sealer whose disk has the log"},
-		"an upgrade that was made before": {arrange: func(s *scene) { s.upgrading(9, 9, 9); s.registers[1].Mark.LogMark = mark(1, 30) }, awaits: "a sealer whose disk has the log up to entry 30"},
+		}, awaits: "a sealer whose disk has the log" + notHere},
+		"an upgrade that was made before": {arrange: func(s *scene) { s.upgrading(9, 9, 9); s.registers[1].Mark.LogMark = mark(1, 30) }, awaits: "a sealer whose disk has the log up to entry 30" + notHere},
 	} {
 		s := newScene()
 		c.arrange(s)
