@@ -3,16 +3,29 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (32)
+## Bugs: open (42)
 
 ### Lost data
 
+- [A first copy or a silent shard that takes over half the hold leaves a gap in an only archive](bugs/half-the-hold-leaves-a-gap.md)
+- [A recovery from the bucket loses as much as the archive was behind](bugs/lagging-archive-widens-the-loss.md)
 - [An import that is run again elsewhere, within a minute, can be overwritten by the first run](bugs/rerun-elsewhere-can-be-overwritten.md)
+- [One silent shard freezes the whole backup, so a recovery loses the other shards' later writes](bugs/silent-shard-freezes-the-backup.md)
 - [A write that an only archive loses twice costs its shard up to the next full copy](bugs/twice-lost-write-costs-its-shard.md)
+- [An old cluster that nothing tells of a recovery acknowledges writes that are lost](bugs/untold-old-cluster-acknowledges.md)
 
 ### Wrong answer
 
 - [After roots have stopped, a search by time can give a root that no reader had yet](bugs/at-gives-a-root-from-the-future.md)
+- [A copy stays wrong if its state is put back together with its bookmark](bugs/copy-trusts-an-old-bookmark.md)
+- [The import of a watch's file that ends before what the copy has leaves a mixture](bugs/earlier-file-mixes-a-copy.md)
+- [An import with no bookmark takes a watch's file after a missed one](bugs/file-without-a-bookmark-only-warns.md)
+
+### Security
+
+- [A recovery from a bucket that has lost its newest objects undoes later revocations](bugs/older-bucket-undoes-revocations.md)
+- [Purged values stay in an archive while a shard is silent, or while its disk or bucket gives errors](bugs/purge-waits-for-a-fault-to-end.md)
+- [A restored archive can serve purged values beside keepers that were removed while cut off](bugs/removed-keepers-give-a-lease.md)
 
 ### Hang
 
@@ -34,7 +47,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
-- [A recovery from the bucket loses as much as the archive was behind](bugs/lagging-archive-widens-the-loss.md)
+- [An idle watch makes several requests an epoch](bugs/idle-watch-repeats-its-request.md)
 - [On a slow uplink, a transaction within the limits is refused](bugs/large-txn-fails-on-a-slow-uplink.md)
 - [Two-core sealers take under half of 10,000 transactions a second](bugs/leader-sheds-transactions.md)
 - [With fsyncs of 0.7 to 0.8 s, transactions that share no key are refused as conflicts](bugs/lone-txns-fail-on-slow-disks.md)
@@ -49,11 +62,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A keeper that has never had a mark can make the sealers wait for the operator](bugs/unmarked-keeper-needs-the-operator.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: limit (12)
-
-### Lost data
-
-- [An old cluster that nothing tells of a recovery acknowledges writes that are lost](bugs/untold-old-cluster-acknowledges.md)
+## Bugs: limit (10)
 
 ### Wrong answer
 
@@ -64,10 +73,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two recoveries or first starts that share no backup can give an epoch two roots](bugs/recoveries-that-share-nothing.md)
 - [Restored copies of all the disks that had the last epochs, or a false `--lost`, can give an epoch two roots](bugs/restored-copies-sign-again.md)
 - [A sealer that was put back with its memory can give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
-
-### Security
-
-- [A restored archive can serve purged values beside keepers that were removed while cut off](bugs/removed-keepers-give-a-lease.md)
 
 ### Hang
 
@@ -92,7 +97,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (826)
+## Bugs: fixed (828)
 
 ### Lost data
 
@@ -292,6 +297,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pipe whose producer died between lines passed for whole](bugs/cut-pipe-passes-for-whole.md)
 - [A table file that was visibly cut short overwrote a value with its fragment](bugs/cut-table-seals-a-fragment.md)
 - [An archive whose index had lost a split said that a record was absent](bugs/damaged-index-misplaces-a-key.md)
+- [A pipe with a state that was put back and an earlier `--until` left a mixture](bugs/earlier-until-mixes-a-copy.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
@@ -734,6 +740,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An archive that started from an old copy of its disk kept purged values](bugs/old-disk-misses-a-purge.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [After a recovery, one surviving node made a quarter of all commands fail](bugs/old-node-fails-commands-after-recovery.md)
+- [A sealer with an old disk sent the operator to a needless recovery](bugs/old-sealer-says-the-log-is-gone.md)
 - [A config from before `keep-history` passes the rehearsal, and cannot restore](bugs/older-config-cannot-restore.md)
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)

@@ -10,7 +10,7 @@ The manual's own drill [restarted them](bugs/drill-restarts-the-old-cluster.md),
 | The old archive finds the hand-over in the bucket | It was the only way, once a minute. It now looks in every beat, which is 43,200 reads a day |
 | Anyone who has the new key posts it to an old node, which tells the sealers | **Chosen.** The key proves itself, so the request needs no credential. `init` and the clients send it |
 | A file in each new folder, with a name that no old one has | **Chosen,** for a copy that replaces nothing. It lies in each process's folder, so a process that is started alone sees it too |
-| Sealers seal only on a lease from the bucket | It alone would close [the limit](bugs/untold-old-cluster-acknowledges.md), and any outage of the bucket would stop all writes |
+| Sealers seal only on a lease from the bucket | It alone would close [the open bug](bugs/untold-old-cluster-acknowledges.md), and any outage of the bucket would stop all writes |
 | Sealers that stop tell all nodes | 30,000 handshakes, for nodes that can acknowledge nothing any more |
 
 A stranger could send a key with a thousand successions under founders of their own. So a node first compares the founding bytes, and checks at most ten keys a second.

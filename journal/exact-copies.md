@@ -40,6 +40,6 @@ After both changes, 1,500 seeds passed. The test keeps 90.
 
 ## Doubts
 
-- A state that is put back together with its bookmark, as from one snapshot of the whole machine, looks sound. Only a mark in the copy could show that.
+- A state that is put back together with its bookmark, as from one snapshot of the whole machine, [looks sound](bugs/copy-trusts-an-old-bookmark.md). Only a mark in the copy could show that.
 - A recovery of the source in the middle of a gap always ends in a copy that is made anew, since the lost epochs cannot be stepped through.
 - Without a bookmark's folder, the run that mends a copy is not checked.

@@ -69,7 +69,6 @@ These earlier leads were run once each, on real processes.
 
 ## The clients and copies
 
-- Behind a front, a watch of 250 idle names made 41 requests in 12 epochs, where the manual says about one each. The wait for the next epoch is hedged. Not hedging would delay the turn from a silent node.
 - Two outputs of `range --json` in one pipe hide each other's cut, if the first lacks `starts_range` and has its last line. Counting in order would refuse sorted output.
 - A watch's file without changes must be imported too, since its state does not say that it had none.
 - The model of copies has no way by files, and no change from one way to another. Three bugs were found there by hand.

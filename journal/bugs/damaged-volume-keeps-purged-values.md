@@ -15,3 +15,5 @@ But a value that epoch 2 had deleted stayed in the damaged volume's objects, whi
 
 **A wider case is fixed.** For a while the volume before the damaged one also stayed when it had been copied without its purged epochs. It was kept as a base for the damaged one's copy, for which its own copy does as well.
 No release had that. `TestAPurgeReachesTheVolumeBeforeADamagedOne` covers it.
+
+A purge [still waits for a lasting fault to end](purge-waits-for-a-fault-to-end.md), which is a bug of its own.

@@ -1,6 +1,6 @@
 # A recovery from the bucket loses as much as the archive was behind
 State: open
-Kind: broken promise
+Kind: lost data
 Found by: [the drill](../handover.md#results), on cores that could not carry its load
 Test: `TestKnownTheBackupLacksAtMostFiveSecondsOfWrites`
 

@@ -13,3 +13,4 @@ Test: `TestNodesThatAHoldFillsRefusePutsUntilItEnds`, `TestEditsTakeNoMoreMemory
 **Cost.** Such a node holds the window for under nine minutes, and an only archive that is down for longer has a gap.
 
 The forecast that ended a hold [has since been deleted](forecast-ends-the-hold.md), and its tests with it.
+A slow first copy or a silent shard [can still leave a gap](half-the-hold-leaves-a-gap.md).

@@ -13,6 +13,4 @@ Two small writes a second to a shard whose members all took the same beat also k
 
 **Cost.** In such a registry, a lightly written node commits up to four times as often. Having the archive's request hasten the commit would spare nothing, since it asks for every cut.
 
-**What is left.** A backup is whole only up to an epoch of which it has every shard. If all three nodes of a shard fall silent between a seal and the archive's request, the backup stays at the epoch before.
-A recovery then loses the other shards' later writes, though the bucket has them. That moment is now under a beat for an archive that keeps up, and a shard that did not change delays nothing.
-It cannot be closed: only a whole epoch has a signed root, and a mixture of epochs may tear a transaction.
+A shard that falls silent within that beat [still freezes the backup](silent-shard-freezes-the-backup.md), which is a bug of its own.

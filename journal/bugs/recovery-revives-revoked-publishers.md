@@ -11,5 +11,4 @@ Test: `TestARecoveryShowsItsPlanBeforeItSigns`, `TestTheLossOfTheNewestCharterUn
 **Fix.** The plan always names that epoch, and says that whoever was revoked later gets their rights back. An archive stores its charter every 30 epochs, so the plan warns of one that is more than 10 s overdue, or that cannot be read. A script then stops unless it names the base.
 An archive keeps an earlier charter only if its text is the same, so the loss of the newest one gives no fewer revocations.
 
-**What remains.** A bucket that has lost all objects after some moment is exactly the bucket of a registry that died at that moment. Nothing can tell the two apart, so a revocation of the lost time is undone like a write, and the plan says from when.
-The same holds if a deleted charter is put in place of the newest, and is not yet overdue. A hash of the charter in each segment would show that, and would be a new format.
+A bucket that has lost all objects after some moment [still undoes later revocations](older-bucket-undoes-revocations.md), which is a bug of its own.

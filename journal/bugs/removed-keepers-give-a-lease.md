@@ -1,13 +1,13 @@
 # A restored archive can serve purged values beside keepers that were removed while cut off
-State: limit
+State: open
 Kind: security
 Found by: a tester (a model), on real processes
-Test: `TestAnArchiveServesOnALease` has the history that it cannot be told from
+Test: `TestKnownKeepersThatWereRemovedGiveNoLease`, in which a stand-in plays the sealers; `TestAnArchiveServesOnALease` has the history that it cannot be told from
 
-**The limit.** An archive's disk is put back from before a purge. It reaches no sealer, but most of its keepers, and those have run all along without hearing of the purge.
+**How it shows.** An archive's disk is put back from before a purge. It reaches no sealer, but most of its keepers, and those have run all along without hearing of the purge.
 `retain` did not wait for them, since enough were removed with `--force`, or one of them lied. The archive then proves the purged epochs. [The threat model](../../docs/threat-model.md#restored-archives) states this.
 
-**Why nothing can fix it.** Take the moment at which those keepers were cut off. In one history every other machine died then, and the archive is restarted, or put back from a copy of that time.
+**Why it is open.** Take the moment at which those keepers were cut off. In one history every other machine died then, and the archive is restarted, or put back from a copy of that time.
 In the other the rest went on, removed them, and purged. The archive's disk, the keepers' memory and every message are the same in both. In the first it must serve, since dead sealers stop no reads.
 
 | To refuse in the second history | It would also |
@@ -17,4 +17,4 @@ In the other the rest went on, removed them, and purged. The archive's disk, the
 | Have `retain` wait for removed keepers | Let no purge succeed again once most keepers of some list are dead |
 | Notice a restored disk by its files' numbers or dates | Miss a snapshot of the volume, which keeps both |
 
-None was built. An archive that is left on a release without leases cannot be changed either, and [`retain` fails beside one](../expiring-while-down.md#the-lease), so no purge is reported.
+Each of the first three would close the case of removed keepers at that price, so this is a trade-off and no limit. None was built. An archive that is left on a release without leases cannot be changed either, and [`retain` fails beside one](../expiring-while-down.md#the-lease), so no purge is reported.

@@ -37,7 +37,7 @@ func captured(pattern *regexp.Regexp, text string) (names []string) {
 }
 
 func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
-	var tested, open, tests []string
+	var tested, open, limits, tests []string
 	e2e.Check(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == "node_modules" {
 			return fs.SkipDir
@@ -56,6 +56,8 @@ func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
 			t.Errorf("%s does not start with a title, State, Kind and Found by", path)
 		} else if state[0] == "open" {
 			open = append(open, strings.TrimSuffix(filepath.Base(path), ".md"))
+		} else if state[0] == "limit" {
+			limits = append(limits, strings.TrimSuffix(filepath.Base(path), ".md"))
 		}
 		for _, name := range captured(testName, testLine.FindString(read(t, path))) {
 			if !slices.Contains(tests, name) {
@@ -66,7 +68,13 @@ func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
 			t.Errorf("the journal's index lacks %s; run scripts/journal-index.sh", path)
 		}
 	}
-	listed := captured(journals, read(t, filepath.Join(root, "docs", "known-issues.md")))
+	rows, ofLimits, _ := strings.Cut(read(t, filepath.Join(root, "docs", "known-issues.md")), "\n## Limits")
+	listed := captured(journals, rows)
+	for _, name := range captured(journals, ofLimits) {
+		if !slices.Contains(limits, name) {
+			t.Errorf("docs/known-issues.md calls %s a limit, and its file does not", name)
+		}
+	}
 
 	lists := map[string][]string{"a marked test": tested, "an open file in journal/bugs": open, "a link in docs/known-issues.md": listed}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(tested, open, listed)))) {
