@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (42)
+## Bugs: open (41)
 
 ### Lost data
 
@@ -26,10 +26,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A recovery from a bucket that has lost its newest objects undoes later revocations](bugs/older-bucket-undoes-revocations.md)
 - [Purged values stay in an archive while a shard is silent, or while its disk or bucket gives errors](bugs/purge-waits-for-a-fault-to-end.md)
 - [A restored archive can serve purged values beside keepers that were removed while cut off](bugs/removed-keepers-give-a-lease.md)
-
-### Hang
-
-- [A sealer whose disk a hold has filled stays down after the hold](bugs/hold-leaves-a-sealer-full.md)
 
 ### Broken promise
 
@@ -97,7 +93,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (828)
+## Bugs: fixed (829)
 
 ### Lost data
 
@@ -462,6 +458,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
 - [In TypeScript, reads of a shard that does not answer hold up reads of all others](bugs/gets-for-a-silent-shard-hold-up-all.md)
+- [A sealer whose disk a hold has filled stays down after the hold](bugs/hold-leaves-a-sealer-full.md)
 - [The import of a watch's file waited in silence for a registry that was down](bugs/import-of-a-watch-file-waits-silently.md)
 - [A first start that was interrupted waited for a node that had never run](bugs/interrupted-first-start-waits.md)
 - [The TypeScript client's tests now and then hung for good](bugs/js-tests-hang-at-times.md)

@@ -137,6 +137,6 @@ A reviewer, also a model that wrote none of the changes, read these. Its verdict
 | The simulator's tests that a node's disk, quota or memory ends a hold are replaced | Sound. They demanded a loss. Every fault that was not to end a hold still may not, and full nodes must now refuse puts, prove the held epochs, and resume. No test has a quota that the hold has used up |
 | A former holder with the last copy of held epochs keeps its shard | Stricter |
 | The real processes' test of full nodes has three of them, from one of five | Sound, and it checks more. Five full nodes behaved too, in runs by hand |
-| The tests of a sealer that is short of room now need a majority of such | They follow the design, but nothing was left to show what becomes of one. It stays down: [an open bug](bugs/hold-leaves-a-sealer-full.md) |
+| The tests of a sealer that is short of room now need a majority of such | They follow the design, but nothing was left to show what becomes of one. It stayed down: [a bug, since fixed](bugs/hold-leaves-a-sealer-full.md) |
 | The unit tests of the forecast and of a store's past are deleted | Sound. Their code is gone, and the count of the edits' memory keeps its test and its limits |
 | A bucket's listings get three bad pages, from one | Stricter |

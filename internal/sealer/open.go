@@ -58,6 +58,8 @@ type Config struct {
 	NamedKeepers []wire.PeerInfo
 	// FirstStart says whether this sealer may help to seal the registry's first epoch; see consensus.Config.
 	FirstStart func() wire.FirstStart
+	// Window, unless zero, is a later one than the log may show. No table is stored that it does not need.
+	Window wire.Window
 	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
 	MaxConnections int
 	// MemoryBytes, unless zero, is what its state, queues and caches may take together.
@@ -198,7 +200,7 @@ func (s *Sealer) openLog(env machine.Env, key *verify.RegistryKey, fs vfs.FS, di
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
 	log.Checks.AmongForeign = func() bool { return chronicler.IsForeign(fs, dir, key) }
 	// Opening the chronicle writes to it, and only the log tells whose folder this is.
-	log.Accepted = func() error { return s.chronicler.Open(fs, dir) }
+	log.Accepted = func() error { return s.chronicler.Open(fs, dir, s.Window) }
 	s.log, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, log, (*replicated)(s))
 	return err
 }

@@ -51,6 +51,8 @@ type process struct {
 	credential *pki.Credential
 	site       lateHandler
 	volumes    volumeMeter
+	// window is what another sealer has said to one that was short of room.
+	window wire.Window
 	// heldBack, unless nil, is what the process waits for before it opens its data.
 	heldBack atomic.Pointer[error]
 }

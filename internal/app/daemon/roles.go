@@ -122,7 +122,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
 		Amended: desk.Amended, MemoryBytes: p.liveBytes(), Account: p.claims.account, MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
-		Aside: newLookups(p.env.Cores()).aside, FirstStart: first.get, NamedKeepers: p.Keepers, OpeningKey: keys.Manifest().Hash(),
+		Aside: newLookups(p.env.Cores()).aside, FirstStart: first.get, NamedKeepers: p.Keepers, OpeningKey: keys.Manifest().Hash(), Window: p.window,
 	})
 	if errors.Is(err, sealer.ErrRetired) {
 		p.stopForGood()

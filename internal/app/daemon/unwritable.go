@@ -54,7 +54,7 @@ type locks struct {
 func (l locks) Close() error { return errors.Join(l.data.Close(), l.folder.Close()) }
 
 // tryLock also refuses a sealer a disk on which it would end at its first entry. A node or an archive can still serve reads.
-func (p *process) tryLock() (l locks, err error) {
+func (p *process) tryLock(ctx context.Context) (l locks, err error) {
 	if l.folder, err = lockfile.Lock(p.Dir); err != nil {
 		return l, err
 	}
@@ -64,6 +64,7 @@ func (p *process) tryLock() (l locks, err error) {
 	if !p.Self.ID.IsSealer() {
 		return l, nil
 	}
+	p.makeRoom(ctx)
 	if err := tryWrite(p.Path(registry.DataDir)); err != nil {
 		return l, errors.Join(err, l.Close())
 	}
@@ -72,7 +73,7 @@ func (p *process) tryLock() (l locks, err error) {
 
 // lock takes the process's locks. While its disk refuses that, it waits, and answers only monitors.
 func (p *process) lock(ctx context.Context) (locks, error) {
-	l, err := p.tryLock()
+	l, err := p.tryLock(ctx)
 	if !durable.RefusesWrites(err) {
 		return l, err
 	}
@@ -90,7 +91,7 @@ func (p *process) lock(ctx context.Context) (locks, error) {
 		if !wait.For(ctx, unwritableRest) {
 			return l, ctx.Err()
 		}
-		l, err = p.tryLock()
+		l, err = p.tryLock(ctx)
 	}
 	return l, err
 }
@@ -100,6 +101,7 @@ func (p *process) awaitWrites(ctx context.Context) {
 	if err := tryWrite(p.Path(registry.DataDir)); err != nil {
 		p.site.Store(new(p.unwritableSite(err)))
 		for err != nil && wait.For(ctx, unwritableRest) {
+			p.makeRoom(ctx)
 			err = tryWrite(p.Path(registry.DataDir))
 		}
 	}

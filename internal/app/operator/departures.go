@@ -52,6 +52,15 @@ func NextMayGo(ctx context.Context, p *registry.Process) (epoch uint64, _ error)
 	return 0, cmp.Or(answer, silence)
 }
 
+// Window asks another sealer, for the sealer p, which epochs are provable.
+func Window(ctx context.Context, p *registry.Process, other wire.PeerInfo) (*wire.Window, error) {
+	credential, err := credentialOf(p)
+	if err != nil {
+		return nil, err
+	}
+	return wire.As[*wire.Window](transport.Visit(ctx, other.Addr, byKey(credential)(other), &wire.WindowRequest{}))
+}
+
 // AwaitDrained waits until a draining node has no duty left. Meanwhile it reports what the node
 // still holds, with the registry's pins, and after that what else it is needed for.
 func (o *Operator) AwaitDrained(ctx context.Context, node wire.Peer, holds func(wire.Member, []wire.Pin), needed func(reason string)) error {

@@ -131,6 +131,10 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return &wire.Done{Epoch: state.Epoch}, nil
 	case *wire.RenewRequest:
 		return d.renew(ctx, state, id, visitor)
+	case *wire.WindowRequest:
+		if id.Peer().IsSealer() {
+			return &wire.Window{First: state.WindowStart(), Pins: state.Pins}, nil
+		}
 	case *wire.ReadinessRequest:
 		if id.Peer() != 0 {
 			return d.nextMayGo(ctx, id.Peer())

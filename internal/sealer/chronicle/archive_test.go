@@ -53,6 +53,21 @@ func TestTablesKeepTheWindowAndThePins(t *testing.T) {
 	}
 }
 
+func TestAnotherSealersWindowSparesAllThatItOrALaterOneNeeds(t *testing.T) {
+	fs := vfs.NewMem()
+	tables, err := OpenTables(fs, "tables")
+	for epoch := uint64(0); epoch <= 40 && err == nil; epoch++ {
+		err = tables.Put(stateAt(epoch))
+	}
+	if err = errors.Join(err, RemoveSpent(fs, "tables", wire.Window{First: 38, Pins: []uint64{5}})); err != nil {
+		t.Fatal(err)
+	}
+	names, _ := fs.List("tables")
+	if slices.Sort(names); !slices.Equal(names, []string{"0", "32", "38", "39", "40", "5"}) {
+		t.Errorf("kept %v, want the window, the pin and their full tables", names)
+	}
+}
+
 func TestARunIsReadAloneAndChecked(t *testing.T) {
 	fs := vfs.NewMem()
 	tables, err := OpenTables(fs, "tables")

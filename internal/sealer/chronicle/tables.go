@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -257,6 +258,26 @@ func Wanted(s *ledger.State) []uint64 {
 	}
 	slices.Sort(epochs)
 	return slices.Compact(epochs)
+}
+
+// IsSpent reports whether an epoch's file is needed neither for a window nor for any later one.
+func IsSpent(epoch uint64, w wire.Window) bool {
+	needs := func(provable uint64) bool { return epoch == provable || epoch == fullBefore(provable) }
+	return epoch < w.First && !needs(w.First) && !slices.ContainsFunc(w.Pins, needs)
+}
+
+// RemoveSpent removes those files from tables that are not open.
+func RemoveSpent(disk vfs.FS, dir string, w wire.Window) error {
+	names, err := disk.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if epoch, misnamed := strconv.ParseUint(name, 10, 64); misnamed == nil && IsSpent(epoch, w) {
+			err = errors.Join(err, disk.Remove(disk.PathJoin(dir, name)))
+		}
+	}
+	return err
 }
 
 // Missing returns the files that s needs and that are not known to be intact, oldest first.

@@ -41,6 +41,7 @@ type Chronicler struct {
 	signer signing.Signer
 	roots  *chronicle.Roots
 	tables *chronicle.Tables
+	window wire.Window // that Open was given
 
 	newest        *ledger.State // that was sealed
 	unchronicled  []*ledger.State
@@ -74,8 +75,18 @@ func OpenRoots(fs vfs.FS, dir string, key *verify.RegistryKey) (*chronicle.Roots
 	return chronicle.OpenRoots(fs, fs.PathJoin(dir, "roots"), func() *verify.RegistryKey { return key })
 }
 
+// MakeRoom deletes the tables that a window does not need, from the folder of a sealer that is not running. That takes no room.
+func MakeRoom(fs vfs.FS, dir string, key *verify.RegistryKey, w wire.Window) error {
+	if IsForeign(fs, dir, key) {
+		return nil
+	}
+	return chronicle.RemoveSpent(fs, fs.PathJoin(dir, "tables"), w)
+}
+
 // Open opens the chronicle in a sealer's folder, and may write to it. It blocks.
-func (c *Chronicler) Open(fs vfs.FS, dir string) (err error) {
+// The tables that w does not need are not stored, or an old log would fill the disk with them again.
+func (c *Chronicler) Open(fs vfs.FS, dir string, w wire.Window) (err error) {
+	c.window = w
 	if c.tables, err = chronicle.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
 		c.roots, err = chronicle.OpenRoots(fs, fs.PathJoin(dir, "roots"), c.signer.Key)
 	}
@@ -166,7 +177,9 @@ func (c *Chronicler) store(states []*ledger.State, tallies []*signing.Tally, new
 		}
 	}
 	for _, state := range states {
-		if err := c.tables.Put(state); err != nil {
+		if chronicle.IsSpent(state.Epoch, c.window) {
+			continue
+		} else if err := c.tables.Put(state); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ type sealer struct {
 func newSealer(t *testing.T, r *ledgertest.Registry, seat int) *sealer {
 	s := new(sealer)
 	s.Chronicler = chronicler.New(&s.env, wire.Sealer(seat+1), signing.Signer{Key: r.NewestKey, Private: r.Signers[seat]})
-	if err := s.Open(vfs.NewMem(), "data"); err != nil {
+	if err := s.Open(vfs.NewMem(), "data", wire.Window{}); err != nil {
 		t.Fatal(err)
 	}
 	s.env.Answer = func(_ wire.Peer, request wire.Message) (wire.Message, error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/testing/e2e"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // An archived is a cluster with one archive and a window of shortWindow epochs.
@@ -171,10 +170,15 @@ func TestASealerThatAHoldHasFilledReturnsOnceItEnds(t *testing.T) {
 	a.await(t, func(epoch uint64, _ client.Archive) bool { return epoch > held+50 })
 	fill() // The held tables would be room enough.
 	awaitEndAndWaitForRoom(t, p)
-	e2e.Check(t, a.Archives[0].Start())
+	a.putLongAgo(t, "meanwhile")
+	_, err := os.Stat(fmt.Sprintf("/proc/%d/root%s/tables/%d", p.PID, p.DataDir, held)) // It gives up nothing while the hold lasts.
+	e2e.Check(t, errors.Join(err, a.Archives[0].Start()))
+	e2e.Eventually(t, func() error { return a.prove(t, "held", held, client.FromNode(a.Archives[0].URL)) })
 	a.await(t, func(_ uint64, archive client.Archive) bool { return archive.LagEpochs < 25 })
 	a.putLongAgo(t, "later")
-	known.Bug(t, "hold-leaves-a-sealer-full", p.Ready(t.Context()))
+	e2e.Eventually(t, func() error { return p.Ready(t.Context()) })
+	a.Sealers[1].Kill() // From here on every root needs that sealer.
+	a.putLongAgo(t, "last")
 }
 
 // leaveRoom fills all of p's small disk but so many bytes.
