@@ -93,6 +93,28 @@ Reads seem to get about half of what the gate should allow them, and we did not 
 One hot shard was offered 15,000 reads and 3,000 writes a second, on six nodes and two cores. The old program served 11,700 reads twice, and the new 9,700 and 12,400.
 The acknowledgements' p99 was 3.4 and 3.1 s, against 3.0 and 2.6. We did not compare the peaks within the limits.
 
+## On a quiet machine
+
+`scripts/overload.sh` ran on a 32-core EPYC, three times in turns with 17d23150. A second such run and `scripts/archive-cost.sh plain` were on other cores of it at the same time.
+
+| Writes offered, base and burst | Sealed a second in the overload: 17d23150 | With the fixes (8c9f433d) |
+|---|---|---|
+| 14,000 and 28,000 | 4,351; 4,631; 7,948 | 19,823; 26,760; 19,374 |
+| 9,000 and 45,000 | 6,341; 8,559; 9,921 | 22,125; 19,003; 19,216 |
+
+From 10 to 15 s after the burst, 54 to 96% of the base's writes were still late on 17d23150, and at most 3% with the fixes. **Reads were not back by then:** 11 to 99% were late, against 97 to 99%.
+Before the burst both programs kept the limits, but for one stretch of the new one with 1% of its reads late.
+
+The same runs give the cost of the fixes to backups under steady writes, which is none that shows.
+
+| us for a write, at 2,770 a second | 17d23150 | 8c9f433d |
+|---|---|---|
+| Nodes without an archive | 229; 226; 218 | 225; 224; 218 |
+| What an archive adds to them | 4.4; 4.3; 3.0% | 4.4; 3.7; 2.4% |
+| The archive | 117; 96; 91 | 97; 107; 92 |
+
+Those nodes were busy enough to commit at once anyway, so this does not show what light nodes pay for no longer gathering cuts.
+
 ## Wrong guesses
 
 **The window was not at fault.** We expected late batches to shrink it in `Speed.Finished`. But the limit that nodes showed, 280 writes a second, was simply the speed of jobs that had a tenth of the process.
