@@ -93,7 +93,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (829)
+## Bugs: fixed (830)
 
 ### Lost data
 
@@ -872,6 +872,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
 - [After a recovery, one stale relay failed every command of a witnessed client](bugs/stale-relay-fails-every-command.md)
 - [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)
+- [A near replica's short stalls sent its readers to distant primaries](bugs/stalls-send-reads-abroad.md)
 - [`status` through another registry's front blames the sealers, and exits with 1](bugs/status-blames-sealers-for-a-wrong-front.md)
 - [While the sealers wait for a node after a full stop, `status` exits with 4 and names nobody](bugs/status-is-refused-after-full-stop.md)
 - [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)

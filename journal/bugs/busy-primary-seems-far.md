@@ -9,6 +9,7 @@ Test: `TestABusyNodeDoesNotSeemFar`, `TestAPrimaryThatSeemsFarKeepsItsReadsWhile
 **Cause.** A full node answers even an empty request late. If all three of a survey were 15 ms late, the Go and the TypeScript client raised its distance, and turned to a backup. A read costs that several times as much.
 
 **Fix.** A longer way adds the same time to each request, and a queue does not. So a distance rises only if the three agree to a quarter of the rise.
-The Go client also keeps a read at a primary that is answering, if the nearer holder is stalling.
+The Go client also keeps a read at a primary that is answering, if the nearer holder is stalling and [less than 40 ms nearer](stalls-send-reads-abroad.md).
 
-**Cost.** A way that has grown, and whose round trips vary by over a quarter, takes more surveys to be seen.
+**Cost.** A way that has grown, and whose round trips vary by over a quarter, takes more surveys to be seen. So does a long one behind a proxy.
+With round trips of 80 to 320 ms there, 16% of a new client's reads were late in its first 20 s, against 4% with 17d23150, in one pair of runs.

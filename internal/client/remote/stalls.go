@@ -10,7 +10,8 @@ import (
 
 const (
 	// A stall is a wait for a reply of over stallWait beyond a round trip.
-	stallWait = 20 * time.Millisecond
+	stallWait  = 20 * time.Millisecond
+	usualStall = 2 * stallWait
 	// The share of stalls is that of about the last stallMemory. No stall stands for more than maxStallWeight
 	// of that, so one long pause is no habit, and a client that reads seldom still goes by many replies.
 	stallMemory    = time.Second
@@ -47,6 +48,13 @@ func (n *Node) StallsBeside(other *Node) bool {
 // Stalling reports whether n has lately kept readers waiting, so that more readers would fare no better there.
 func (n *Node) Stalling(at time.Duration) bool {
 	return n.stalls.stalled.Load() > int64(stallMemory/stallingPart) && at-time.Duration(n.stalls.notedAt.Load()) < stallMemory
+}
+
+// WithinAStallOf reports whether the longer way to n, if it is one, costs a read less than a usual stall of other would.
+func (n *Node) WithinAStallOf(other *Node, at time.Duration) bool {
+	own, _ := n.Distance(at)
+	nearer, _ := other.Distance(at)
+	return own-nearer < usualStall
 }
 
 // GivesWayTo reports whether a read had better not risk one of n's stalls. Such a node
