@@ -140,3 +140,15 @@ A reviewer, also a model that wrote none of the changes, read these. Its verdict
 | The tests of a sealer that is short of room now need a majority of such | They follow the design, but nothing was left to show what becomes of one. It stayed down: [a bug, since fixed](bugs/hold-leaves-a-sealer-full.md) |
 | The unit tests of the forecast and of a store's past are deleted | Sound. Their code is gone, and the count of the edits' memory keeps its test and its limits |
 | A bucket's listings get three bad pages, from one | Stricter |
+
+## The tests of archives, after 17d23150
+
+A tester, a model that wrote none of these changes, read them, and ran the first two in their old forms. Its verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| While a bucket alters every read, `TestARealBucketsFaultsCostOnlyTime` also accepts a report of nothing backed up | Sound. The old form fails three runs of four, with just that report. No recovery could read that bucket, so it is true. The report still may not advance, the other faults are judged as before, and every epoch must come back afterwards |
+| 90 idle epochs may take 180 puts, from 5 | Eased by design, since each epoch is now stored at once. They take 102 or 103. It tests no fault, and each epoch must now be backed up before the next |
+| The test of a lost object first deletes the spare charter | Sound. It restores the old set-up, in which the lost charter was the only one |
+| The test's world answers for the root log, and numbers archives by all that have joined | Sound. No check or limit changed |
+| The tests of buckets compare versions too, and wait for the new words about a folder | Stricter, and sound |

@@ -84,3 +84,14 @@ These come from later changes, and were only read.
 - `PutCharter` deletes an unreadable charter whatever its epoch.
 - While one of three own machines is drained or replaced, `--domain-per-host` volunteers become keepers, and roots stop if many then leave.
 - Nobody tried deletes for a whole hour beside a hold that has filled memory, or measured what storing each cut at once costs quiet nodes.
+
+## Archives, after their fixes
+
+- After `remove --force` and a purge, the first of two new archives for ranges deleted the removed one's run, which was the last whole backup. The second range's due epochs went with it. The manual says that `--force` gives the backup up, but `retain` did not warn, and asks nothing while there is no archive.
+- By the code, a longer retention and an archive's lost disk both count as a purge. Each then deletes in left buckets, and a removed archive's oldest run if nobody has its keys.
+- `serve` starts the old copy of a moved archive again every 14 s. In its 4 s it stores new runs under the archive's name, and replaced one of the real archive's. Nothing was lost. Its reports might end a hold that the real one needs.
+- A new archive that was added just after others died began to copy from the bucket only 60 s later, and said `ready` before it had done so.
+- An archive that has borrowed a range's run reports that run's epochs for all its keys, until it has tried them. One such archive spent 95 s on epochs that no run had for its other keys.
+- `retain` asks nothing if its errors go to a pipe, as with `2>&1 | tee`.
+- A purge does not reach a bucket that only removed archives have used, and nothing says so.
+- Under format 4 the ledger keeps no earlier retention, so an archive may miss the one that `retain` passes through.

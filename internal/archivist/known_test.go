@@ -3,6 +3,7 @@ package archivist
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
@@ -163,4 +164,42 @@ func TestKnownKeepersThatWereRemovedGiveNoLease(t *testing.T) {
 		shown = errors.New("it proves a purged epoch")
 	}
 	known.Bug(t, "removed-keepers-give-a-lease", shown)
+}
+
+// The bucket has both ranges from the second archive's first epoch on.
+func TestANewArchiveJoinsRangesWhoseRunsBeganFarApart(t *testing.T) {
+	t.Parallel()
+	const epochs, keys, valueBytes = 48, 16, 60_000 // more than a bridge takes
+	w, store := newDividedWorld(t), newQuickBucket()
+	low := w.joinWith(store, lowKeys)
+	low.volumeBytes = 1 << 30
+	low.start()
+	random := rand.NewChaCha8([32]byte{})
+	for range epochs {
+		var writes []wire.Write
+		for i := range keys {
+			value := make([]byte, valueBytes)
+			_, _ = random.Read(value) // It never fails.
+			writes = append(writes, wire.Write{Key: fmt.Append(nil, "a", i), Value: value})
+		}
+		w.seal(writes...)
+		low.keeps(0, w.epoch())
+	}
+	w.closeWindow()
+	high := w.joinWith(store, highKeys).start()
+	high.backsUp()
+	low.isBackedUp()
+	last := w.epoch()
+	low.halt()
+	high.halt()
+	w.seal()
+	w.closeWindow()
+	added := w.joinWith(store, wire.KeyRange{})
+	w.dismiss(low)
+	w.dismiss(high)
+	added.start().sealUntil("has tried that epoch", func(r *wire.ArchiveInfo) bool {
+		return added.sound(last) != nil || r.Partial.Has(last)
+	})
+	added.sealsFor(2 * maxFailures)
+	known.Bug(t, "ranges-that-began-apart-are-not-joined", added.prove(last))
 }
