@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (41)
+## Bugs: open (42)
 
 ### Lost data
 
@@ -52,6 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [Under overload, reads are late and then fail, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
+- [A new archive cannot join the pasts that archives for ranges have left in its bucket](bugs/ranges-that-began-apart-are-not-joined.md)
 - [A retry in a shard that came back from an archive takes over 96 s](bugs/retry-outlasts-the-bound.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
@@ -93,7 +94,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (830)
+## Bugs: fixed (832)
 
 ### Lost data
 
@@ -230,6 +231,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A new archive that restarted while a shard was silent lost that shard's epochs](bugs/restarted-new-archive-gives-up-a-shard.md)
 - [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
+- [After a pause of the roots, `retain` deleted epochs that were within the retention](bugs/retain-gives-up-epochs-that-it-says-stay.md)
 - [An archive that returned within its hold ended that hold](bugs/returning-archive-ends-its-hold.md)
 - [An archive's old machine came back, and the bucket lost the whole backup](bugs/returning-archive-wipes-the-bucket.md)
 - [Two members that had each lost a rewritten page did not mend each other once the old rows were freed](bugs/rewritten-pages-never-mend.md)
@@ -775,6 +777,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary could let through only the transactions that are appealed](bugs/primary-offers-only-appeals.md)
 - [A Node.js program with a wrong clock ended in the middle of its first write](bugs/publisher-exits-while-it-waits.md)
 - [The manual's purge did nothing if the roots had paused in that minute](bugs/purge-after-a-pause-keeps-the-value.md)
+- [In three cases a purge kept the value, and no command said so](bugs/purge-does-not-say-what-it-kept.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [After a recovery, no Python answer equalled the check of its own receipt](bugs/python-receipt-differs-after-recovery.md)

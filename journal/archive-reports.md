@@ -32,7 +32,7 @@ Reports do not name their bucket. So every archive with a bucket that is up must
 
 A run is borrowed only for epochs at which the lenders and the running archives together have all of this archive's keys, and is given back once it has none left to give. The past is stored twice until the old runs expire.
 
-**Doubts.** A removed archive's keys are read from its first table, so they may be a little too wide. If one range's past begins later than another's, the longer run cannot be replayed from its start, and only its last 32 MiB before the common epoch can be bridged. That case was not run.
+**Doubts.** A removed archive's keys are read from its first table, so they may be a little too wide. If one range's past begins later than another's, the longer run cannot be replayed from its start, and only its last 32 MiB before the common epoch can be bridged. That is [an open bug](bugs/ranges-that-began-apart-are-not-joined.md).
 
 ## Copying from the bucket
 
@@ -48,4 +48,4 @@ The copy now waits in the outbox while the bucket has those epochs anyhow, and t
 | Put that epoch in the change | It needs a new format |
 | **`retain` first sets the retention that reaches that epoch by count, and then the one that was asked for** | Chosen. What a shorter retention has let expire stays so, and earlier sealers apply both alike |
 
-That is done only for a retention of up to an hour, which bounds what wrong dates can cost. The epochs that are sealed between the two changes push as many more out, which is a few seconds' worth, or 15 s with an archive down. A command that is killed between them leaves the shorter retention in force.
+That is done only for a retention of up to an hour, which bounds what wrong dates can cost. Each epoch that is sealed between the two changes pushes another out, so the second follows [as soon as the first is committed](bugs/retain-gives-up-epochs-that-it-says-stay.md). A command that is killed in that moment leaves the shorter retention in force.

@@ -12,8 +12,12 @@ import (
 
 // This file lets a purge reach the buckets that the archive had before. Nothing else is ever deleted there.
 
-// sweepLeft makes no trouble of an error, since such a bucket may be gone for good.
+// errLeftUnpurged is reported as a trouble, since nothing else would tell the operator that a purge has kept something.
+var errLeftUnpurged = errors.New("a bucket that this archive has left does not let itself be purged")
+
+// sweepLeft holds up nothing else for an error, since such a bucket may be gone for good.
 func (s *sweeper) sweepLeft(ctx context.Context) {
+	const name = "the buckets that were left"
 	purged := s.purgedBefore.Load()
 	if purged <= s.leftPurged || len(s.cfg.LeftBuckets) == 0 {
 		return
@@ -21,6 +25,12 @@ func (s *sweeper) sweepLeft(ctx context.Context) {
 	var failure error
 	for _, store := range s.cfg.LeftBuckets {
 		failure = errors.Join(failure, s.purgeLeft(ctx, store, purged))
+	}
+	if bucket.MayPass(failure) {
+		s.backups.troubles.Store(name, errLeftUnpurged)
+		s.reportSoon()
+	} else {
+		s.backups.troubles.Delete(name)
 	}
 	if failure == nil {
 		s.leftPurged = purged

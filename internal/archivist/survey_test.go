@@ -492,3 +492,37 @@ func TestARebuiltArchiveCopiesItsPastBeforeItSendsTheCopy(t *testing.T) {
 	m.halt()
 	w.replays(store, 0, last)
 }
+
+// lockedBucket has lost its credential while refuses is set.
+type lockedBucket struct {
+	bucket.Store
+	refuses atomic.Bool
+}
+
+func (b *lockedBucket) List(ctx context.Context, folder string) ([]bucket.Entry, error) {
+	if b.refuses.Load() {
+		return nil, bucket.ErrRefused
+	}
+	return b.Store.List(ctx, folder)
+}
+
+func TestALeftBucketThatRefusesAPurgeIsReported(t *testing.T) {
+	t.Parallel()
+	w, first := newWorld(t, readstest.Options{}), &lockedBucket{Store: newQuickBucket()}
+	m := w.joinWith(first, wire.KeyRange{}).start()
+	w.seal(readstest.Put("a", noise("secret", 40)))
+	m.backsUp()
+	last := w.epoch()
+	m.halt()
+	first.refuses.Store(true)
+	m.leave(newQuickBucket())
+	m.backsUp() // That bucket is of no concern until a purge.
+	m.sealsFor(10)
+	w.purge(last + 2)
+	m.sealUntil("says that it fails", func(r *wire.ArchiveInfo) bool { return r.Backup.Trouble == wire.BackupFails })
+
+	first.refuses.Store(false)
+	m.sealUntil("has deleted the value", func(r *wire.ArchiveInfo) bool {
+		return r.Backup.Trouble == 0 && !hasNoise(w.objectsIn(first), "secret")
+	})
+}

@@ -8,7 +8,7 @@ Test: `TestAPurgeReachesTheBucketThatSetBucketHasReplaced`, `TestAPurgeReachesAB
 
 **Cause.** `set-bucket` replaced the only record of that bucket.
 
-**Fix.** It keeps the old place and credential in `left-buckets.json`, and a purge deletes runs there in favour of later ones in the present home. A bucket that an earlier release has left is not known, and one whose credential has ended only draws a warning in the log.
+**Fix.** It keeps the old place and credential in `left-buckets.json`, and a purge deletes runs there in favour of later ones in the present home. A bucket that an earlier release has left is not known, and one whose credential has ended [shows as a trouble](purge-does-not-say-what-it-kept.md).
 
 Beside a volume that had lost its index and one object, 17d23150 still had the purged value after 120 s, in one run, and two runs of this code deleted it within 4 s. Why that differs was not looked into.
 

@@ -12,9 +12,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -28,6 +31,9 @@ const (
 	clocksAgree = 10 * time.Second
 	// longestPurge is the longest retention that goes by the roots' times alone. So it is the most that wrong dates can cost.
 	longestPurge = time.Hour
+	// reportPatience is how many epochs after a change each archive takes to report that it has backed up a later one.
+	reportPatience = wire.ReportEpochs + 3
+	rosterPoll     = 100 * time.Millisecond
 )
 
 // An expiry is what a shorter retention gives up.
@@ -39,6 +45,9 @@ type expiry struct {
 	step time.Duration
 	// undated says why first is only the latest that it can be.
 	undated error
+	// changed is the newest epoch as of the change, which was asked for at changedAt.
+	changed   uint64
+	changedAt time.Time
 }
 
 func (e *expiry) String() string {
@@ -97,10 +106,6 @@ func (a *app) retain(cmd *cobra.Command, change wire.Retention, ask bool) (e *ex
 	if err != nil {
 		return nil, err
 	}
-	set := func(ctx context.Context, r wire.Retention) error {
-		_, err := op.Amend(ctx, wire.Amendment{Archive: &wire.ArchiveChange{Retain: &r}})
-		return operatorError(err)
-	}
 	roster, err := op.Roster(ctx, 0)
 	if err != nil {
 		return nil, operatorError(err)
@@ -115,16 +120,64 @@ func (a *app) retain(cmd *cobra.Command, change wire.Retention, ask bool) (e *ex
 		}
 		return a.retain(cmd, change, false) // Time has passed.
 	}
-	if e == nil || e.step == 0 {
-		return e, set(ctx, change)
+	if e == nil {
+		_, err = setRetention(ctx, op, change)
+		return nil, operatorError(err)
+	} else if e.changedAt = time.Now(); e.step == 0 {
+		e.changed, err = setRetention(ctx, op, change)
+		return e, operatorError(err)
 	}
 	// What the first change lets expire stays so. The second follows whatever happens, and its wait covers both.
 	ctx = context.WithoutCancel(ctx)
-	stepped := set(ctx, wire.Retention{For: e.step, Hold: -1, DiskBytes: -1})
-	if err := errors.Join(set(ctx, change), stepped); err != nil {
+	stepped := commitRetention(ctx, op, e.step)
+	e.changed, err = setRetention(ctx, op, change)
+	if err := errors.Join(operatorError(err), operatorError(stepped)); err != nil {
 		return nil, fmt.Errorf("%w\nThe retention may have been left at %v, so run this again", err, e.step)
 	}
 	return e, nil
+}
+
+func setRetention(ctx context.Context, op *operator.Operator, r wire.Retention) (epoch uint64, _ error) {
+	return op.Amend(ctx, wire.Amendment{Archive: &wire.ArchiveChange{Retain: &r}})
+}
+
+// commitRetention does not wait for the archives to hear of one, since each epoch that is sealed while it is in force costs another.
+func commitRetention(ctx context.Context, op *operator.Operator, span time.Duration) error {
+	ctx, stop := context.WithCancel(ctx)
+	var watching errgroup.Group
+	watching.Go(func() error {
+		for wait.For(ctx, rosterPoll) {
+			if roster, err := op.Roster(ctx, 0); err == nil && roster.Archives.Retention.For == span {
+				stop()
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+	_, err := setRetention(ctx, op, wire.Retention{For: span, Hold: -1, DiskBytes: -1})
+	if stop(); watching.Wait() == nil {
+		return nil
+	}
+	return err
+}
+
+// isStuck reports whether an archive has yet to back up an epoch from after the change. Its earlier objects stay until then.
+func (e *expiry) isStuck(archive wire.ArchiveInfo) bool { return archive.Backup.End <= e.changed+1 }
+
+// awaitReports returns a roster in which each archive has had the time to show that it is not stuck.
+// One that has just failed, or has just lost a shard, would pass for sound in an earlier one.
+func (a *app) awaitReports(cmd *cobra.Command, e *expiry) (*wire.Roster, error) {
+	for {
+		roster, err := a.roster(cmd)
+		if err != nil {
+			return nil, err
+		}
+		d := &roster.Archives
+		if e == nil || e.first == verify.LogStart(e.first) || !slices.ContainsFunc(d.All, e.isStuck) ||
+			time.Since(e.changedAt) > reportPatience*d.EpochInterval+time.Second || !wait.For(cmd.Context(), d.EpochInterval/2) {
+			return roster, nil
+		}
+	}
 }
 
 // lossesBy says which archived epochs a change gives up. e is nil unless it shortens the retention.
@@ -167,6 +220,9 @@ func (e *expiry) stillKept(roster *wire.Roster) (notes []string) {
 			notes = append(notes, fmt.Sprintf(format, args...))
 		}
 	}
+	if verify.LogOf(e.first) > 0 {
+		notes = append(notes, "the backup KEEPS the objects from before the registry was recovered, until you delete them")
+	}
 	note(d.WindowStart < e.first, "the nodes still prove the epochs from %d on, until their window or the hold has passed", d.WindowStart)
 	note(slices.ContainsFunc(roster.Pins, func(p wire.Pin) bool { return p.Epoch < e.first }), "the nodes still prove earlier epochs that are pinned; 'shardroot pin' lists them")
 	for _, leased := range d.Leased.Within(expired) {
@@ -174,9 +230,16 @@ func (e *expiry) stillKept(roster *wire.Roster) (notes []string) {
 	}
 	for _, archive := range d.All {
 		b := archive.Backup
-		note(!d.Up(&archive), "%v is down, and KEEPS those epochs on its disk and in its backup until it is back, or removed", archive.ID)
-		note(d.Up(&archive) && b.End <= e.first, "%v KEEPS objects of those epochs until a later backup is whole, since the last whole one is never deleted", archive.ID)
-		note(d.Up(&archive) && b.Trouble > wire.BackupUnfinished, "%v KEEPS objects of those epochs for as long as its backup fails", archive.ID)
+		switch {
+		case !d.Up(&archive):
+			note(true, "%v is down, and KEEPS those epochs on its disk and in its backup until it is back, or removed", archive.ID)
+		case archive.Seen <= e.changed:
+			note(true, "%v has fallen silent, and KEEPS those epochs on its disk and in its backup until it is back, or removed", archive.ID)
+		case b.Trouble > wire.BackupUnfinished:
+			note(true, "%v KEEPS objects of those epochs for as long as its backup fails", archive.ID)
+		case e.isStuck(archive):
+			note(true, "%v KEEPS objects of those epochs until a later backup is whole for every range, since the last whole one is never deleted", archive.ID)
+		}
 		note(archive.Full, "%v KEEPS those epochs until it has room to copy the later ones, or those have expired too", archive.ID)
 		note(archive.DamagedVolumes > 0, "%v KEEPS those epochs in a damaged volume until it has copied the later ones, and serves them to nobody", archive.ID)
 	}

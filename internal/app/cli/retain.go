@@ -105,7 +105,7 @@ func parseDiskBudget(text string) (int64, error) {
 }
 
 func (a *app) printRetention(cmd *cobra.Command, expired *expiry) error {
-	roster, err := a.roster(cmd)
+	roster, err := a.awaitReports(cmd, expired)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/bucket/buckettest"
 )
 
@@ -137,4 +139,42 @@ func TestAPurgeReachesTheBucketThatSetBucketHasReplaced(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAPurgeAfterAPauseGivesUpNoMoreWhileAnArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	const span = 30 * time.Second
+	c := Start(t, withArchives(2))
+	awaitArchived(t, c, sealOne(t, c, client.Write{Key: []byte("key")}))
+	c.Archives[1].Kill()
+	c.Sealers[0].Pause()
+	time.Sleep(span)
+	c.Sealers[0].Resume()
+	resumed := sealOne(t, c, client.Write{Key: []byte("key")})
+	c.Run(t, "", "retain", span.String()).want(t, 0, "the first epoch that stays is")
+	roster, err := c.Operator(t).Roster(t.Context(), 0)
+	Check(t, err)
+	// The wait for that archive takes wire.ServingTime, and as much would go.
+	d := &roster.Archives
+	for _, r := range d.Shorter {
+		if first := r.First(d.EpochInterval); first > resumed+uint64(wire.ServingTime/2/d.EpochInterval) {
+			t.Errorf("the roots resumed by epoch %d, and all before %d have been let expire", resumed, first)
+		}
+	}
+}
+
+func TestAPurgeNamesTheArchivesThatAFailureJustBeforeItHoldsUp(t *testing.T) {
+	t.Parallel()
+	server := buckettest.Start(t, devcluster.FreePorts)
+	c := Start(t, withArchives(0), func(o *devcluster.Options) { o.Spec.EpochInterval = registry.DefaultSpec().EpochInterval })
+	low, _ := addArchive(t, c, server.Environment(), "--end", "m", "--bucket", server.Place("registry").URL)
+	high, _ := addArchive(t, c, server.Environment(), "--start", "m", "--bucket", server.Place("registry").URL)
+	serveLogged(t, low)
+	_, stop := serveLogged(t, high)
+	awaitBackedUp(t, c, sealOne(t, c, client.Write{Key: []byte("key")})+wire.ReportEpochs+2)
+	stop()
+	out := c.Run(t, "", "retain", "10s").want(t, 0, "archive-1 KEEPS objects of those epochs until a later backup is whole")
+	if !regexp.MustCompile(`archive-2 (is down|has fallen silent), and KEEPS`).MatchString(out.Stderr) {
+		t.Errorf("it has not named the archive that has stopped: %s", out.Stderr)
+	}
 }

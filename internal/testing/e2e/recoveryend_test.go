@@ -365,3 +365,17 @@ func TestRevokingAnOperatorEndsTheUnsignedWritesThatARecoveryKept(t *testing.T) 
 	want("forgotten", http.StatusForbidden)
 	want("renewed", http.StatusOK)
 }
+
+func TestAPurgeSaysThatItKeepsTheObjectsFromBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	d := startDrill(t, quickBeats)
+	d.appoint("k1")
+	d.keepOffline()
+	d.awaitBackedUp(d.open(nil).put(t, "a", ""))
+	d.kill()
+	d.restore("second", "k1")
+	d.serveAll()
+	d.addArchive()
+	d.awaitBackedUp(d.open(nil).put(t, "a", ""))
+	d.operate("retain", "1s").want(t, 0, "KEEPS the objects from before the registry was recovered")
+}
