@@ -152,3 +152,15 @@ A tester, a model that wrote none of these changes, read them, and ran the first
 | The test of a lost object first deletes the spare charter | Sound. It restores the old set-up, in which the lost charter was the only one |
 | The test's world answers for the root log, and numbers archives by all that have joined | Sound. No check or limit changed |
 | The tests of buckets compare versions too, and wait for the new words about a folder | Stricter, and sound |
+
+## The tests of overload, and the second fixes of copies and volunteers
+
+A tester, a model that wrote none of these changes, read them. Its verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The gate's tests follow a renamed field. The other tests of overload are new | Sound |
+| The planner's new tests also give the hot shard its reads for a whole epoch | Follows the design, and a further test demands that a mere burst brings no caches |
+| Two tests of appeals and one of refusals run on a clock of turns | Sound. The assertions and limits are the same |
+| The cases of losses run on that clock, one at a time | Their 120 s had become a limit for each wait. It holds for the whole case again |
+| The marks' model follows `dropLost`, and an old volunteer has run once | Sound. The checks are the same |

@@ -31,6 +31,7 @@ async function until(holds) {
 
 async function run(t, c) {
   useTurnsAsTime(t); // The new log has one statement, which is fresh for ten seconds.
+  const beganAt = Date.now();
   const log = new TestLog().seal(LAST_LOST + 1);
   const [next, lost] = [new RestoredLog(log, BASE), log.signedRoot()];
   const sent = { old: 0, next: 0 };
@@ -85,6 +86,7 @@ async function run(t, c) {
   };
   for (const step of c.steps) await steps[step.replace(/ \d$/, "")](step.at(-1));
   assert.deepEqual([losses, lies], [c.losses, []]);
+  assert.ok(Date.now() - beganAt < 120_000, "the case took over two minutes");
 }
 
 describe("losses", () => {
