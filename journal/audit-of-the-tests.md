@@ -151,6 +151,7 @@ A tester, a model that wrote none of these changes, read them, and ran the first
 | 90 idle epochs may take 180 puts, from 5 | Eased by design, since each epoch is now stored at once. They take 102 or 103. It tests no fault, and each epoch must now be backed up before the next |
 | The test of a lost object first deletes the spare charter | Sound. It restores the old set-up, in which the lost charter was the only one |
 | The test's world answers for the root log, and numbers archives by all that have joined | Sound. No check or limit changed |
+| A node that starts without a sealer may name an archive, where the test of an archive's outage wanted `unavailable` | The tester made this change itself, since nodes now [store that list](bugs/no-client-finds-the-archive-without-sealers.md). The old form failed every run. The node still may not say that the epoch is gone, but the list can be a minute old, and here names an archive that was just removed |
 | The tests of buckets compare versions too, and wait for the new words about a folder | Stricter, and sound |
 
 ## The tests of overload, and the second fixes of copies and volunteers

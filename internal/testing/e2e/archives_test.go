@@ -254,7 +254,7 @@ func TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold(t *testing.T) {
 	Check(t, os.RemoveAll(archive.DataDir))
 	proves(held, "held")
 
-	// Nodes that start while no sealer is up cannot say who has an epoch, and must not say that nobody does.
+	// Nodes that start while no sealer is up must not say that nobody has an epoch. They may name an archive from the list that they last stored.
 	c.Sealers[0].Kill()
 	for _, node := range c.Nodes {
 		node.Kill()
@@ -268,8 +268,12 @@ func TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold(t *testing.T) {
 	})
 	reply, err := http.Get(fmt.Sprint(c.Nodes[0].URL, "/v1/key?key=key&epoch=", held))
 	Check(t, err)
-	if Check(t, reply.Body.Close()); reply.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("got %s without a sealer", reply.Status)
+	body, err := io.ReadAll(reply.Body)
+	Check(t, errors.Join(err, reply.Body.Close()))
+	isNamed := func(a *devcluster.Process) bool { return strings.Contains(string(body), a.URL) }
+	referred := reply.StatusCode == http.StatusMisdirectedRequest && slices.ContainsFunc(c.Archives, isNamed)
+	if !referred && reply.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("got %s without a sealer: %s", reply.Status, body)
 	}
 	Check(t, c.Sealers[0].Start())
 	put("sealed again")
