@@ -165,3 +165,15 @@ A tester, a model that wrote none of these changes, read them. Its verdicts are 
 | Two tests of appeals and one of refusals run on a clock of turns | Sound. The assertions and limits are the same |
 | The cases of losses run on that clock, one at a time | Their 120 s had become a limit for each wait. It holds for the whole case again |
 | The marks' model follows `dropLost`, and an old volunteer has run once | Sound. The checks are the same |
+
+## The tests of shedding and of the smaller fixes, after 17d23150
+
+A reviewer, also a model that wrote none of the changes, read these. Its verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The test that a few nodes cannot have transactions shed now allows it at those nodes | Sound. The old form demanded the bug. It has the same load, and judges every other node for four seals, where the old form judged one seal. A few liars can now have parts shed at their own shards, where they could refuse them anyway |
+| The test of a light publisher is no longer expected to fail, and the crowd's helpers are rewritten | Stricter. The limits of the leader's calls are the same, and the turns now go through their encoding |
+| The known failure of a sealer's least budget counts two past epochs, from four | Sound. The other two now give way, which has its own test, and this one still shows the bug |
+| The filler of messages, the fake node's count of a message's writes, and the sealers' world | Only helpers changed |
+| The model of the store also compares a backfill's totals | Stricter. It seldom copies versions in order, so `TestPastVersionsInOrderAreWhole` was added. That passed 3,100 seeds, and fails with 10 of its 40 if a page's digest alone is trusted |

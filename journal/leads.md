@@ -105,3 +105,12 @@ The runs are single pairs on two cores of a busy machine.
 - A pressed node asks for caches only from 1,000 reads a second for each core that it believes it has. Nobody tried a node that gets far fewer cores than that, or reads that cost a millisecond each.
 - Nobody split a cached shard, or killed a cache, on real processes since each cached shard has its own list of states.
 - An old file of a watch may be imported again. If that import is killed within its first step, the bookmark may still be at the later files' end, and the next file would pass. This was only read.
+
+## Shedding, watches and retired sealers
+
+- On three nodes that were short of CPU, a leader with one core shed a heavy publisher though it was mostly idle. Of 6,200 transactions of 40 shards, 1,781 landed, and 2,646 with the sealers of 17d23150. That was one run of each, on a crowded machine. The nodes' own backlog counts against the leader's limit, and parts that they have already taken are shed too.
+- A node that cannot prove 256 spans in 7 s answers `overloaded`, and asks for fewer. The clients never ask for fewer, and after that code they do not go shard by shard. A cold archive with a far bucket may so keep a watch from its first step.
+- The file `expelled` names no key, and nothing removes it. An old sealer that wrote it after its successor had joined in the same folder would make `ready` advise deleting the successor. In five tries the old one ended by another path, which writes no file.
+- A node that ends with `ErrRemoved`, or as the earlier of two copies, writes no such file either. A removed node did write it in two tries.
+- With 92 small shards on three nodes and a window of 70 beats, `ready` took 55 to 69 s after a wipe that made most epochs scarce. Cuts are copied one at a time. That was not compared with 17d23150.
+- A page that rots after the first of a series of scarce cuts has read it passes for whole in the later ones, until a scrub or a read finds it. That is by the code, and no proof can be wrong for it.

@@ -11,3 +11,11 @@ Test: `TestAWatchOfMoreNamesThanARequestHoldsAsksNoShard`
 **Fix.** They survey names unless that takes more requests than asking each shard. The same watch makes 4 requests an epoch behind a front.
 
 **Cost.** Such a watch now gets the 400 bytes of proof for each name and epoch that the manual states, also when nothing has changed.
+That is much more than before where a shard has many of the names. A later tester (a model) measured one run of each, with 100,000 records in 16 shards and one write an epoch.
+
+| Names | Bytes an epoch, with 17d23150's `watch` | With this one | The nodes' CPU in an epoch, before and after |
+|---|---|---|---|
+| 300 | 7 KB | 217 KB | 43 and 73 ms |
+| 3,000 | 7 KB | 1,030 KB | 32 and 187 ms |
+
+With 3,000 names that saves only about four requests of sixteen. A lower limit of names for each shard would bound the bytes, but the manual promises one request for each 256 names.
