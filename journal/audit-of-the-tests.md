@@ -177,3 +177,7 @@ A reviewer, also a model that wrote none of the changes, read these. Its verdict
 | The known failure of a sealer's least budget counts two past epochs, from four | Sound. The other two now give way, which has its own test, and this one still shows the bug |
 | The filler of messages, the fake node's count of a message's writes, and the sealers' world | Only helpers changed |
 | The model of the store also compares a backfill's totals | Stricter. It seldom copies versions in order, so `TestPastVersionsInOrderAreWhole` was added. That passed 3,100 seeds, and fails with 10 of its 40 if a page's digest alone is trusted |
+
+## A node without sealers names an archive
+
+A second reader, a model, checked the change to `TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold`. The test wanted 503 from a node that could not know the archives, and nodes now store their list. It also takes a referral that names an archive, and still fails if the node calls the epoch gone. That is as strict.

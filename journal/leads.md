@@ -114,3 +114,11 @@ The runs are single pairs on two cores of a busy machine.
 - A node that ends with `ErrRemoved`, or as the earlier of two copies, writes no such file either. A removed node did write it in two tries.
 - With 92 small shards on three nodes and a window of 70 beats, `ready` took 55 to 69 s after a wipe that made most epochs scarce. Cuts are copied one at a time. That was not compared with 17d23150.
 - A page that rots after the first of a series of scarce cuts has read it passes for whole in the later ones, until a scrub or a read finds it. That is by the code, and no proof can be wrong for it.
+
+## Tests that failed on a starved machine
+
+These failed once in a whole run of the tests, at a load of about 500 on 32 cores. None was changed for it.
+
+- `TestARollingUpgradeAndARollbackUnderLoad`: a new archive stayed 61 epochs behind for the two minutes that `ready` waited, and logged nothing. That is how long it had run, so it may have stored no epoch after its first. It passed twice at a load of 130. A real stall is not ruled out.
+- `TestArchivesKeepEveryEpochThroughTheirFaults` was ended after its two minutes. The same command took 54 to 56 s in three runs at a load of about 100, and 53 s with 17d23150.
+- In js/test/gaps.test.js, the watcher whose step outlasts the oldest epoch passed over 14 more. Its window is 6 s, so it probably fell behind.
