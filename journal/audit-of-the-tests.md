@@ -181,3 +181,34 @@ A reviewer, also a model that wrote none of the changes, read these. Its verdict
 ## A node without sealers names an archive
 
 A second reader, a model, checked the change to `TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold`. The test wanted 503 from a node that could not know the archives, and nodes now store their list. It also takes a referral that names an archive, and still fails if the node calls the epoch gone. That is as strict.
+
+## The seeded test of backups
+
+It was widened in four ways after it had failed, and the bugs had been put back before that. A reviewer, a model that wrote none of it, ran both forms. Its verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| The bucket's client has 1 s of silence, from 0.2 s | Eased, since its pauses grow in proportion. Seed 107 found a deletion that ignores the other ranges in 7 of 21 runs with 0.2 s, and in none of 33 with 1 s. But seed 115 found a run without a replacement only with 1 s. Two seeds in three have 0.2 s again, and that split was chosen so that both find their bug |
+| A short retention is raised again | Eased, since no backup had to catch up while every epoch expired. It is also stricter, since the due epochs are checked again afterwards. Odd seeds have the old form again, and even ones the new |
+| An archive may lack its last eight epochs, and name no trouble | Eased further than its cause, which was other archives' runs of the same keys. It now holds only beside such runs, or those of a removed archive |
+| The wait is three minutes, from one | Longer, and left so. It only turns a hang into a failure, and no promise rests on it. Forty seeds passed with one minute and 0.2 s, at loads over 100. The five that ran out of time were not run again, so their cause is not known |
+
+Seven bugs were put back again. The counts are of runs that failed, with the silence that the seed has now.
+
+| Rule | The bug | The named seed | Seeds 100 to 107, which CI runs | A test without seeds that fails |
+|---|---|---|---|---|
+| 1 | An empty reply passes for a listing | 139: 0 of 1 | Caught in 2 of 3 runs | Not tried |
+| 2 | A report looks only at the archive's own keys | 139: 1 of 1 | Caught | Not tried |
+| 2 | A first upload passes as finished | 126: 1 of 9 | Missed | `TestAFirstUploadIsUnfinishedUntilThePastIsThere` |
+| 3 | A segment goes without its parts | 120: 1 of 1 | Missed | `TestANewBucketGetsThePartsThatWentToTheOld` |
+| 4 | A run needs no replacement | 115: 2 of 5 | Missed | `TestExpiryReachesTheObjectsOnlyBehindAWholeSnapshot` |
+| 4 | A deletion ignores the other ranges | 107: 8 of 22 | As that seed | `TestARunStaysWhileAnotherRangeIsStuckInIt` |
+| 4 | A deletion ignores the due epochs | 136: 1 of 1 | Missed | Not tried |
+
+The fourth column was mostly run before the restoring. So CI's eight seeds are a weak guard of rules 3 and 4, and a named seed often needs several runs. Those rules rest on the tests without seeds.
+
+| Other changes | Verdict, by reading |
+|---|---|
+| The test of a first upload waits until its first volume is closed, and a damaged object's temporary file lies outside the tidied folder | Sound. Only the set-up changed |
+| The tests of appeals, of many refusals and of TypeScript's losses count turns of the event loop | Sound. Their assertions are the same. The losses' two minutes now bound only their waits for a condition, so a call that never returns fails only at the runner's ten minutes |
+| The model of a watch follows `dropLost`, and the test of cut input has three more rows | The same bounds, and stricter |

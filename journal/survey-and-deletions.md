@@ -75,7 +75,7 @@ These seeds were run, on a machine whose load was between 70 and 600:
 In none of the 1,600 was a reported backup unrecoverable: the three failed to catch up, or to purge. Fixes came in between them, so no 2,000 seeds have yet passed on one commit.
 
 Its first version gave the bucket's client 0.2 s before it took a request for lost, and left a retention of eight epochs in force to the end. At a load of 160 on 32 cores, 5 of 400 seeds then did not catch up within a minute, while deletions were still going on.
-The client now has a second, the retention is raised again, and the wait is three minutes. An archive may also be eight epochs behind the reported end before it must name a trouble.
+The wait is now three minutes. Three other changes made the test weaker, and [were narrowed](audit-of-the-tests.md#the-seeded-test-of-backups). So one seed in three gives the client a second, and one in two raises the retention again. An archive may be eight epochs behind the reported end without a trouble only if others have runs of its keys.
 
 Each of these bugs was put back by itself. The seed is the first that failed, of 100 to 139 or, for the charter, to 159. Seeds do not fix the order of goroutines, so another run may name another.
 

@@ -155,6 +155,17 @@ func (m *model) records(p picture, keys wire.KeyRange) wire.EpochSet {
 	return all
 }
 
+// othersMayGive reports whether a picture has runs of another archive with some of one's keys. One that is not listed counts with whole shards.
+func (m *model) othersMayGive(p picture, s *subject, listed *wire.Archives) bool {
+	for archive := range p.whole {
+		at := slices.IndexFunc(listed.All, func(a wire.ArchiveInfo) bool { return a.ID.String() == archive })
+		if archive != s.id.String() && (at < 0 || listed.All[at].Keys.Overlaps(s.keys.Lo, s.keys.Hi)) {
+			return true
+		}
+	}
+	return false
+}
+
 // bearsOut reports whether a picture has what was claimed.
 func (m *model) bearsOut(p picture, c claim) bool {
 	if !p.hasKey || p.revocations < c.revocations || !p.roots.Has(0) {

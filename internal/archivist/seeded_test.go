@@ -30,6 +30,8 @@ type drama struct {
 	// secrets have been written, deleted and purged.
 	secrets  []string
 	reshapes int
+	// staysShort says that a short retention is never raised again, so that the backup must catch up while every epoch expires.
+	staysShort bool
 }
 
 func TestWhatIsReportedAsBackedUpCanBeRecoveredWhole(t *testing.T) {
@@ -37,7 +39,7 @@ func TestWhatIsReportedAsBackedUpCanBeRecoveredWhole(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			d := &drama{trial: newTrial(t, seed)}
+			d := &drama{trial: newTrial(t, seed), staysShort: seed%2 == 1}
 			d.open()
 			for range trialSteps {
 				d.step()
@@ -188,9 +190,13 @@ func (d *drama) shortenRetention() {
 	var due uint64
 	d.locked(func() { due, d.firstDue = d.firstDue, wire.NoEpoch })
 	d.edit(func(all *wire.Archives) { all.Retention.For = epochs * interval })
-	for range 4 {
+	for range 3 {
 		d.write()
 	}
+	if d.staysShort {
+		return
+	}
+	d.write()
 	d.edit(func(all *wire.Archives) {
 		all.Shorter = append(slices.Clone(all.Shorter), wire.PastRetention{For: all.Retention.For, Until: all.Epoch})
 		all.Retention.For = wire.DefaultRetention.For

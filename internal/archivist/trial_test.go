@@ -32,6 +32,8 @@ type trial struct {
 	*world
 	model  *model
 	places []*place
+	// pausesLonger slows the retries of the buckets' clients. Each pace finds bugs that the other does not.
+	pausesLonger bool
 	// archives are the listed ones, and twins are second processes of those.
 	archives, twins []*subject
 
@@ -88,6 +90,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	}
 	tr.setTamper(tr.standIn)
 	tr.patience *= 3
+	tr.pausesLonger = seed%3 == 1
 	t.Cleanup(func() {
 		if tr.mu.Lock(); t.Failed() {
 			t.Logf("what happened:\n%s", strings.Join(tr.journal, "\n"))
@@ -213,7 +216,9 @@ func (tr *trial) launch(s *subject) {
 	last := self.Backup
 	if s.bucket = nil; p != nil {
 		client := p.Client(tr.tb, "")
-		s.bucket, client.Silence = client, time.Second // A busy machine must not pass for a bucket that is down.
+		if s.bucket = client; tr.pausesLonger {
+			client.Silence = time.Second
+		}
 	}
 	s.reports = func(r *wire.ArchiveReport) {
 		tr.mu.Lock()
@@ -230,7 +235,11 @@ func (tr *trial) launch(s *subject) {
 		}
 		p.claim = claim{max(p.claim.end, b.End), max(p.claim.revocations, tr.hashes[b.Charter])}
 		seen := tr.inspect(p, fmt.Sprint("after a report of ", s.id))
-		if unsent := s.owes.Within(wire.Epochs{First: tr.firstDue, End: b.End - min(b.End, lagBeats)}).Without(tr.model.records(seen, s.keys)); b.Trouble == 0 && len(unsent) > 0 {
+		owedEnd := b.End
+		if tr.model.othersMayGive(seen, s, d) { // The newest epochs of this one may then still be on their way.
+			owedEnd -= min(owedEnd, lagBeats)
+		}
+		if unsent := s.owes.Within(wire.Epochs{First: tr.firstDue, End: owedEnd}).Without(tr.model.records(seen, s.keys)); b.Trouble == 0 && len(unsent) > 0 {
 			tr.broken = append(tr.broken, fmt.Sprintf("%v reports no trouble, and %s lacks its epochs %v", s.id, p.name, unsent))
 		}
 	}
