@@ -94,7 +94,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (832)
+## Bugs: fixed (833)
 
 ### Lost data
 
@@ -322,6 +322,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ctrl-C left the copy of `watch --state | import` wrong for good](bugs/interrupted-feed-loses-changes.md)
 - [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
 - [A killed `import` behind `watch --state` left the copy wrong for good](bugs/killed-import-leaves-a-copy-wrong.md)
+- [After a killed import of an old file, the next new file passed and left the copy wrong](bugs/killed-reimport-is-forgotten.md)
 - [A name that was left after `--lost` ended the wait beside another, emptied node](bugs/leftover-name-gives-the-word.md)
 - [A liar that was a config's only seed or front could make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [`export` mended an old export, and reported it as a new backup](bugs/mended-export-passes-for-new.md)

@@ -103,8 +103,7 @@ The runs are single pairs on two cores of a busy machine.
 - A shard that turned hot during a bulk import got its caches after 2.7 s, against 0.2 s with 17d23150. That is the wait of an epoch on full machines. Of 15,000 reads a second, about 9,100 were then answered, against 11,700.
 - Beside a bulk import, 3% of 1,500 ordinary reads a second were late, against 1%. None failed. The machine's load differed, so this needs a quiet one.
 - A pressed node asks for caches only from 1,000 reads a second for each core that it believes it has. Nobody tried a node that gets far fewer cores than that, or reads that cost a millisecond each.
-- Nobody split a cached shard, or killed a cache, on real processes since each cached shard has its own list of states.
-- An old file of a watch may be imported again. If that import is killed within its first step, the bookmark may still be at the later files' end, and the next file would pass. This was only read.
+- After a killed import, a watch's file with a single change waited a minute, and said that a key had several lines.
 
 ## Shedding, watches and retired sealers
 

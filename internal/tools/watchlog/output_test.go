@@ -310,3 +310,24 @@ func TestAStateThatIsMovedBesideAnothersConfirmationsRepeatsItsSteps(t *testing.
 	check(t, os.Rename(path, other))
 	wantPrinted(t, startPiped(t, other).log, math.MaxUint64, "k2 2")
 }
+
+func TestAnOldFileTakesTheBookmarkBackBeforeItsFirstWrite(t *testing.T) {
+	folder := t.TempDir()
+	// File n has the step from epoch n to the next.
+	load := func(n uint64, killed bool) error {
+		c := &Confirmer{Folder: folder, Target: "copy", Copy: new(fakeCopy)}
+		defer c.Close()
+		r, err := c.Register(t.Context(), Offer{Run: fmt.Sprint(n), Source: "source", Feed: "source", OfFiles: true, Resumes: true, AtEnd: n + 1, BeginEnd: n + 1})
+		if err != nil {
+			return err
+		} else if err = r.Admit(n+1, true); err != nil || killed {
+			return err
+		}
+		return r.Confirm(n + 1)
+	}
+	check(t, errors.Join(load(1, false), load(2, false), load(1, true)))
+	if err := load(3, false); !errors.As(err, new(*GapError)) {
+		t.Errorf("the file after a killed import of an old one: got %v, want a gap", err)
+	}
+	check(t, errors.Join(load(1, false), load(2, false), load(3, false)))
+}

@@ -306,6 +306,13 @@ func (r *Registration) Admit(epoch uint64, changes bool) error {
 	if putBack || epoch > r.atEnd && r.atEnd < f.owedEnd && epoch >= r.checkedEnd {
 		return r.passedOver()
 	}
+	// An old file takes the copy back with its first write, whether or not its import lives to confirm that.
+	if r.ofFile && changes && r.atEnd < f.end {
+		f.moveTo(r.atEnd, f.copyEpoch())
+		if err := f.save(true); err != nil {
+			return err
+		}
+	}
 	if r.atEnd, f.readEnd = epoch+1, epoch+1; !changes || epoch < f.changedEnd {
 		return nil
 	}
