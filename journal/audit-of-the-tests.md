@@ -212,3 +212,8 @@ The fourth column was mostly run before the restoring. So CI's eight seeds are a
 | The test of a first upload waits until its first volume is closed, and a damaged object's temporary file lies outside the tidied folder | Sound. Only the set-up changed |
 | The tests of appeals, of many refusals and of TypeScript's losses count turns of the event loop | Sound. Their assertions are the same. The losses' two minutes now bound only their waits for a condition, so a call that never returns fails only at the runner's ten minutes |
 | The model of a watch follows `dropLost`, and the test of cut input has three more rows | The same bounds, and stricter |
+
+## TypeScript's cases of writes
+
+"One shard's proof seals a transaction" ended `refused timed_out` once on a crowded machine. The 28 cases ran at once in one process, on the real clock, so a starved process missed the client's own limits. With pauses of 1.3 to 1.9 s, that case failed in one run of three.
+They now run in turn on the clock of turns, with the same assertions, and passed three such runs.

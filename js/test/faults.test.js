@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { describe, test } from "node:test";
 import { deflateSync, gzipSync } from "node:zlib";
 import { Client, Verifier } from "shardroot";
+import { useTurnsAsTime } from "./support/clock.js";
 import { REPOSITORY } from "./support/files.js";
 import { TestLog } from "./support/log.js";
 import { configOf, publisherOf, servePrimary, serveShards } from "./support/primary.js";
@@ -102,6 +103,12 @@ const logFor = (c) => new TestLog().seal(4).seal(1, Date.now() + (c.log === "dat
 
 for (const c of load("cases.json")) test(c.name, async (t) => assert.equal(await readRoot(t, logFor(c), c), c.want));
 
-describe("writes", { concurrency: true }, () => {
-  for (const c of load("writes.json")) test(c.name, async (t) => assert.equal(await write(t, logFor(c), c), c.want));
+// These servers speak TLS, which the simulation does not. On the real clock, a starved process would miss the client's limits.
+describe("writes", () => {
+  for (const c of load("writes.json")) {
+    test(c.name, async (t) => {
+      useTurnsAsTime(t);
+      assert.equal(await write(t, logFor(c), c), c.want);
+    });
+  }
 });
