@@ -121,3 +121,10 @@ These failed once in a whole run of the tests, at a load of about 500 on 32 core
 - `TestARollingUpgradeAndARollbackUnderLoad`: a new archive stayed 61 epochs behind for the two minutes that `ready` waited, and logged nothing. That is how long it had run, so it may have stored no epoch after its first. It passed twice at a load of 130. A real stall is not ruled out.
 - `TestArchivesKeepEveryEpochThroughTheirFaults` was ended after its two minutes. The same command took 54 to 56 s in three runs at a load of about 100, and 53 s with 17d23150.
 - In js/test/gaps.test.js, the watcher whose step outlasts the oldest epoch passed over 14 more. Its window is 6 s, so it probably fell behind.
+
+## From running the earlier bugs' scripts again
+
+At 06f703a5, 87 of the 89 scripts for lost data and wrong answers that had been fixed earlier behaved, on a busy machine. One more failed to set up, and behaved when it was run again.
+
+- The script of [a missing table](bugs/lost-table-costs-a-whole-volume.md) showed its bug in three runs of three, and in two of two with 17d23150. An archive with one core and 160 MB lacked one table of its index, and proved none of 32 records 8 s after its start. With that table zeroed it proved 23. The index is pulled again from the objects, so it may only have needed longer. Nobody has waited to see.
+- A second `recovery-key appoint` straight after the first exits with 4, and says that another sealer is being replaced or added. That was not compared with 17d23150.
