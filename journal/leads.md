@@ -122,6 +122,12 @@ These failed once in a whole run of the tests, at a load of about 500 on 32 core
 - `TestArchivesKeepEveryEpochThroughTheirFaults` was ended after its two minutes. The same command took 54 to 56 s in three runs at a load of about 100, and 53 s with 17d23150.
 - In js/test/gaps.test.js, the watcher whose step outlasts the oldest epoch passed over 14 more. Its window is 6 s, so it probably fell behind.
 
+These failed once in another whole run, at a load of about 230, and were not traced or changed.
+
+- `TestACrowdOfConnectionsTakesTurns` had one request of 3,600 cut off.
+- In js/test/refusals.test.js, a shard with two paused members refused after 11 and 15 beats, where ten are allowed. The TypeScript client's turns for retries had just changed, so that may be a real delay.
+- Two tests of deadlines in js/test/proofs.test.js, and one of the root log in js/test/cluster.test.js, go by the real clock.
+
 ## From running the earlier bugs' scripts again
 
 At 06f703a5, 87 of the 89 scripts for lost data and wrong answers that had been fixed earlier behaved, on a busy machine. One more failed to set up, and behaved when it was run again.
