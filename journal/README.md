@@ -1075,6 +1075,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
 - [Where the first 90 s after a power cut go](power-cut.md)
+- [The production shape on many machines](production-runs.md)
 - [A write's outcome is proven, or it is unknown](proven-outcomes.md)
 - [How the clients get a proven outcome for each write](proven-writes.md)
 - [Publishers](publishers.md)

@@ -12,7 +12,11 @@
 #                              With LARGE_DISK, a folder, the stores and the sealers' key are kept there
 #   serve FOLDER [flags]       prints a sample of the machine every 5 s, and logs to standard error
 #   churn FOLDER SPAN AWAY     within SPAN seconds a tenth of its nodes each fall silent for AWAY seconds, and then start again
+#   profile PORT SECONDS FILE  saves a CPU profile of the process that was given --pprof-port PORT
 #   warnings < LOG             counts the log's warnings and errors by kind
+# On the archives' machine, which has the operator's keys:
+#   bucket PORT FOLDER:GIB...  runs SeaweedFS, which WEED names, on eight ports of loopback, with so much room in each folder
+#   archive CONFIG FOLDER PORT HOST [flags]   adds an archive that backs up to that bucket. The flags are those of `invite`. Then `serve` it
 # On each of N load machines, beside `watch.sh --machine load`:
 #   fetch URL FOLDER           copies client.json, which is the CONFIG below, and the operator's keys
 #   preload CONFIG I/N [flags]
@@ -118,6 +122,30 @@ churn)
 		{ sleep "${ms}e-3" && kill -STOP "$pid" && sleep "$away" && kill -KILL "$pid"; } &
 	done
 	wait
+	;;
+profile)
+	get --output "$3" "http://127.0.0.1:$1/debug/pprof/profile?seconds=$2"
+	;;
+bucket)
+	port=$1 folders=() volumes=() ports=()
+	for place in "${@:2}"; do
+		mkdir -p "${place%:*}"
+		folders+=("$(realpath "${place%:*}")") volumes+=($((${place##*:} * 2)))
+	done
+	for service in s3 master volume filer; do ports+=("-$service.port=$port" "-$service.port.grpc=$((port + 1))") port=$((port + 2)); done
+	cd "${folders[0]}"
+	echo '{"identities":[{"name":"bench","credentials":[{"accessKey":"bench","secretKey":"bench"}],"actions":["Admin"]}]}' >s3.json
+	IFS=,
+	exec "${WEED:-weed}" server "-dir=${folders[*]}" "-volume.max=${volumes[*]}" "${ports[@]}" -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false -master.peers=none \
+		-master.volumeSizeLimitMB=512 -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.config=s3.json -s3.localSocket=s3.sock -s3.port.iceberg=0
+	;;
+archive)
+	export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1 AWS_ENDPOINT_URL=http://127.0.0.1:$3
+	s3() { get --retry 60 --retry-delay 1 --retry-all-errors --aws-sigv4 aws:amz:us-east-1:s3 --user bench:bench --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "$@" >/dev/null; }
+	s3 "$AWS_ENDPOINT_URL/"
+	s3 --retry 0 --head "$AWS_ENDPOINT_URL/backups" || s3 --request PUT "$AWS_ENDPOINT_URL/backups"
+	invitation=$("$PROGRAM" --config "$1" invite "$4" --archive --bucket s3://backups/registry "${@:5}")
+	"$PROGRAM" join --no-serve "$2" "$invitation"
 	;;
 warnings)
 	sed -nE 's/.*level=(WARN|ERROR) msg=("[^"]*"|[^ ]*).*/\1 \2/p; /^(panic|fatal error)/p' | sort | uniq -c | sort -rn

@@ -48,6 +48,19 @@ shape() {
 		: "${SHARDS:=$(((RECORDS + 366210) / 366211))}" "${SLOTS:=4096}" "${PAGE_RECORDS:=160}"
 		server_flags=(--cores 1) load_flags=(--sorted)
 		;;
+	hot | kept | txns) # Beside `full` these make the production shape. Each needs a SEED of its own.
+		: "${NODES:=15}" "${DURATION:=10m}"
+		if [ "$1" = hot ]; then
+			: "${RECORDS:=366000}" "${RATES:=$((NODES * 208))}"
+			load=hot-shard load_flags=(--hex --prefix "${HOT_PREFIX:-250808}" --write-rate $((NODES < 240 ? 500 : 1000)))
+		elif [ "$1" = kept ]; then # Give each part a --prefix whose history is kept.
+			: "${RECORDS:=$((NODES * 500))}" "${RATES:=$((NODES * 19))}"
+			load=publishes load_flags=(--keys text)
+		else
+			: "${RECORDS:=$((NODES * 20000))}" "${RATES:=$((NODES * 57))}"
+			load=transactions
+		fi
+		;;
 	crowd)
 		: "${PUBLISHERS:=1000}" "${RATES:=20000}"
 		load_flags=(--publishers "$PUBLISHERS")
@@ -57,7 +70,7 @@ shape() {
 		server_flags=(--cores 1)
 		;;
 	*)
-		echo "there is no shape $1; want plain, six-core, read-heavy, backfill, large-values, ascending, old-reads, dense, lean, full, crowd, small or hot-shard" >&2
+		echo "there is no shape $1; want plain, six-core, read-heavy, backfill, large-values, ascending, old-reads, dense, lean, full, hot, kept, txns, crowd, small or hot-shard" >&2
 		exit 2
 		;;
 	esac

@@ -40,7 +40,7 @@ first_node_metrics() {
 
 sample_machine() {
 	local pid files=() stores=("$1"/node-*/data/pages)
-	for pid in $(pgrep -f -- " (node|sealer) --dir $1/"); do files+=("/proc/$pid"/{stat,status,io}); done
+	for pid in $(pgrep -f -- " (node|sealer|archive) --dir $1/"); do files+=("/proc/$pid"/{stat,status,io}); done
 	[ ! -r /proc/pressure/cpu ] || files+=(/proc/pressure/{cpu,io})
 	first_node_metrics "$1" | awk -v machine="$HOSTNAME:$1" -v time="$EPOCHREALTIME" -v nodes="$(pgrep -cf -- " node --dir $1/node-")" \
 		-v free="$(($(stat -fc '%a * %S' "${stores[0]}/" 2>/dev/null) + 0))" '
