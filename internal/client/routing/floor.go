@@ -25,20 +25,32 @@ type stripFloors struct {
 
 func (s *stripFloors) of(key []byte) *atomic.Uint64 { return &s.floors[rankAfter(s.fences, key)] }
 
-// keyFloors are indexed by a hash. Keys that share one only wait more often. All shards
-// share them, since a node may claim that every shard is cached.
+// keyFloors are indexed by a hash. Keys that share one only wait more often, so each key has two, and the lesser
+// counts. All shards share them, since a node may claim that every shard is cached.
 type keyFloors [1 << 15]atomic.Uint64
 
 var keyFloorSeed = maphash.MakeSeed()
 
-func (k *keyFloors) of(key []byte) *atomic.Uint64 {
-	return &k[maphash.Bytes(keyFloorSeed, key)%uint64(len(k))]
+func (k *keyFloors) places(key []byte) (a, b *atomic.Uint64) {
+	hash := maphash.Bytes(keyFloorSeed, key)
+	return &k[hash%uint64(len(k))], &k[hash>>32%uint64(len(k))]
+}
+
+func (k *keyFloors) of(key []byte) uint64 {
+	a, b := k.places(key)
+	return min(a.Load(), b.Load())
+}
+
+func (k *keyFloors) raise(key []byte, epoch uint64) {
+	a, b := k.places(key)
+	Raise(a, epoch)
+	Raise(b, epoch)
 }
 
 func (f *shardFloor) raise(key []byte, epoch uint64) {
 	if byKey := f.byKey.Load(); byKey != nil {
 		Raise(&f.newest, epoch)
-		Raise(byKey.of(key), epoch)
+		byKey.raise(key, epoch)
 	} else {
 		Raise(&f.all, epoch)
 	}
@@ -47,7 +59,7 @@ func (f *shardFloor) raise(key []byte, epoch uint64) {
 func (f *shardFloor) raiseByRead(key []byte, epoch uint64) {
 	if byStrip, byKey := f.byStrip.Load(), f.byKey.Load(); byStrip == nil || byKey == nil {
 		f.raise(key, epoch)
-	} else if Raise(&f.newest, epoch); byKey.of(key).Load() < epoch {
+	} else if Raise(&f.newest, epoch); byKey.of(key) < epoch {
 		// A read that a write has taken to that epoch may have had its page fetched ahead of the others.
 		Raise(byStrip.of(key), epoch)
 	}
@@ -91,7 +103,7 @@ func (f *shardFloor) tellKeysApart(byKey *keyFloors) {
 // of returns the floor of key, or with nil the greatest of any key.
 func (f *shardFloor) of(key []byte) uint64 {
 	if byKey := f.byKey.Load(); byKey != nil && key != nil {
-		return max(byKey.of(key).Load(), f.ofReads(key))
+		return max(byKey.of(key), f.ofReads(key))
 	}
 	return max(f.newest.Load(), f.all.Load())
 }
@@ -107,7 +119,7 @@ func (f *shardFloor) ofReads(key []byte) uint64 {
 // AheadOfCache reports whether a write has given key a later floor than its cache is known to have reached.
 func (h *History) AheadOfCache(key []byte) bool {
 	byKey, byStrip := h.floor.byKey.Load(), h.floor.byStrip.Load()
-	return byKey != nil && byStrip != nil && byStrip.of(key).Load() > 0 && byKey.of(key).Load() > h.floor.ofReads(key)
+	return byKey != nil && byStrip != nil && byStrip.of(key).Load() > 0 && byKey.of(key) > h.floor.ofReads(key)
 }
 
 // FloorOf returns the floor that this client's reads and writes have given key. Without a

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strconv"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
@@ -91,5 +92,26 @@ func TestAReadRaisesTheFloorOfItsStripAloneAndNoNewStripsLowerOne(t *testing.T) 
 				t.Fatalf("key %d has the floor %d after a read at %d", key, got, want)
 			}
 		}
+	}
+}
+
+func TestASecondOfWritesRaisesTheFloorsOfFewOtherKeys(t *testing.T) {
+	const writes, others = 1000, 100_000
+	var f shardFloor
+	f.tellKeysApart(new(keyFloors))
+	key := func(i int) []byte { return strconv.AppendInt(nil, int64(i), 10) }
+	for i := range writes {
+		f.raise(key(i), 7)
+	}
+	raised := 0
+	for i := range writes + others {
+		if got := f.of(key(i)); i < writes && got != 7 {
+			t.Fatalf("key %d was written in epoch 7, and has the floor %d", i, got)
+		} else if i >= writes && got == 7 {
+			raised++
+		}
+	}
+	if raised > others/100 {
+		t.Errorf("%d of %d other keys must wait for that epoch", raised, others)
 	}
 }
