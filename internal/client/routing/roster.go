@@ -25,9 +25,8 @@ const (
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
 	reach = 4
-	// For warmTime after a shard gets caches, a read goes to no cache but its own, since any other would have to ask that
-	// for the page. While the members serve too, it stays with the primary if coldReads more wait for the cache. The stalls
-	// of its start are forgotten by then.
+	// For warmTime after a shard gets caches, those may be fetching their pages. While the members serve too, a read then goes
+	// to no cache but its own, and stays with the primary if coldReads more wait for that.
 	warmTime, coldReads = 4 * time.Second, 2
 	// A cache that keeps a read for leaveTime is left for a member, unless another cache answers. While it is cold, that is for coldLeaveTime,
 	// which is longer than a live one waits for a page.
@@ -36,6 +35,8 @@ const (
 	memberReads = 2
 	// A cache keeps its reads through one stall that is shorter than longStall, since its neighbour would have to fetch their pages.
 	longStall = 40 * time.Millisecond
+	// Up to fewWaiting caches may be late at once by chance. One counts as answering for answeringTime after a reply.
+	fewWaiting, answeringTime = 3, 100 * time.Millisecond
 )
 
 // A roster says which holders of a route share its reads. It never changes.
@@ -53,6 +54,9 @@ type roster struct {
 	// fails keeps its place, so that only its own keys move, half of them to each side.
 	wide   bool
 	failed int // of those caches
+	// jammed says that most of them are late together, as they are when they wait for the members. No other would then be
+	// quicker than a key's own, and each read that strayed would give it more to fetch.
+	jammed bool
 	// fences cut the keys for the caches. If they are nil, the sample does.
 	fences fences
 	// warmAt is when the caches that serve will have fetched their pages.
@@ -92,27 +96,56 @@ func (r *roster) nearby(strip, i int) *remote.Node {
 func failed(n *remote.Node) bool { return n.Shunned() || n.Copying() }
 
 // able returns the first two of the holders within reach of a strip that have not failed, or else that have.
-func (r *roster) able(strip int) (first, second *remote.Node) {
+// One that keeps stalling comes after those that do not, or two such neighbours would only get each other's hedges.
+func (r *roster) able(strip int, at int64) (first, second *remote.Node) {
+	var room [reach]*remote.Node
+	near := room[:0]
 	for i := 0; i < reach && r.wide; i++ {
-		switch n := r.nearby(strip, i); {
-		case failed(n):
-		case first != nil:
-			return first, n
-		default:
-			first = n
+		if n := r.nearby(strip, i); !failed(n) {
+			near = append(near, n)
 		}
 	}
-	if first != nil {
-		return first, first
+	switch len(near) {
+	case 0:
+		return r.nearby(strip, 0), r.nearby(strip, 1)
+	case 1:
+		return near[0], near[0]
 	}
-	return r.nearby(strip, 0), r.nearby(strip, 1)
+	i := r.steadiest(near, at, (*remote.Node).GivesWayTo)
+	first = near[i]
+	near = slices.Delete(near, i, i+1)
+	return first, near[r.steadiest(near, at, (*remote.Node).StallsBeside)]
+}
+
+// steadiest returns the place of the first of some caches that is worse than none which has time for its reads.
+func (r *roster) steadiest(near []*remote.Node, at int64, worse func(n, other *remote.Node) bool) int {
+	if r.jammed {
+		return 0
+	}
+	i := slices.IndexFunc(near, func(n *remote.Node) bool {
+		return !slices.ContainsFunc(near, func(other *remote.Node) bool { return worse(n, other) && r.keepsUp(other, at) })
+	})
+	return max(0, i)
+}
+
+// areJammed reports whether more of some caches keep their readers waiting than answer them.
+func areJammed(caches []*remote.Node, at time.Duration) bool {
+	waiting, answering := 0, 0
+	for _, n := range caches {
+		if wait := n.Wait(at); wait > longStall || wait > 0 && n.Quiet() {
+			waiting++
+		} else if at-n.LastHeard() < answeringTime {
+			answering++
+		}
+	}
+	return waiting > max(answering, fewWaiting)
 }
 
 // pair is able for a key. While the caches fetch the pages that a change has given them, the key's former owner comes first.
-func (r *roster) pair(key []byte, strip int) (first, second *remote.Node) {
-	first, second = r.able(strip)
+func (r *roster) pair(key []byte, strip int, at int64) (first, second *remote.Node) {
+	first, second = r.able(strip, at)
 	if r.former != nil {
-		if n, _ := r.former.able(r.former.stripOf(key)); n != first && !failed(n) && slices.Contains(r.serving, n) {
+		if n, _ := r.former.able(r.former.stripOf(key), at); n != first && !failed(n) && slices.Contains(r.serving, n) {
 			return n, first
 		}
 	}
@@ -132,7 +165,7 @@ func (r *roster) follow(old *roster, at int64) {
 
 // nearer returns a cache within reach of a strip that may take the reads of one that is far, or nil.
 func (r *roster) nearer(strip int, than *remote.Node, at int64) *remote.Node {
-	for i := 0; i < reach && r.wide && !r.cold(at) && slices.Contains(r.far, than); i++ {
+	for i := 0; i < reach && r.wide && !r.jammed && slices.Contains(r.far, than); i++ {
 		if n := r.nearby(strip, i); !failed(n) && !slices.Contains(r.far, n) && r.keepsUp(n, at) {
 			return n
 		}
@@ -144,7 +177,7 @@ func (r *roster) nearer(strip int, than *remote.Node, at int64) *remote.Node {
 // ready all the pages that they touch, so each member would do that for the whole shard (journal/hot-shard.md).
 func (r *roster) strays(home int, at int64) bool {
 	if r.wide {
-		return !r.cold(at)
+		return !r.jammed
 	}
 	return r.shares == nil && at >= r.warmAt || r.serving[home].SilentFor(time.Duration(at)) > asking.MaxHedgeDelay
 }
@@ -191,7 +224,7 @@ func (r *Route) rosterAt(at int64) *roster {
 	near, caches := sorted[:len(sorted)-len(fresh.far)], fresh.serving[members:]
 	inNearSites := slices.DeleteFunc(slices.Clone(r.Holders[r.members:]), func(n *remote.Node) bool { return !slices.ContainsFunc(near, n.InSiteOf) })
 	if fresh.wide = wire.SparesMembers(len(inNearSites)-len(fresh.copying), r.members); fresh.wide {
-		fresh.serving, caches = inNearSites, inNearSites
+		fresh.serving, caches, fresh.jammed = inNearSites, inNearSites, areJammed(inNearSites, time.Duration(at))
 		for _, n := range caches {
 			if failed(n) {
 				fresh.failed++
@@ -244,13 +277,13 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 			order = append(order, n)
 		}
 	}
-	first, second := roster.pair(key, strip)
+	first, second := roster.pair(key, strip, at)
 	if n := roster.nearer(strip, first, at); n != nil {
 		first, second = n, first
 	}
 	// Fixed shares would hold every holder to the pace of the slowest.
 	lags := first.Lags(second, 2) || roster.wide && first.SilentFor(time.Duration(at)) > longStall
-	if (lags && roster.strays(roster.home(strip), at) || !roster.cold(at) && first.GivesWayTo(second)) && roster.keepsUp(second, at) {
+	if (lags && roster.strays(roster.home(strip), at) || !roster.wide && !roster.cold(at) && first.GivesWayTo(second)) && roster.keepsUp(second, at) {
 		first, second = second, first
 	}
 	if roster.cold(at) && !roster.wide && len(roster.members) > 0 && !failed(roster.members[0]) && !roster.members[0].Refusing(time.Duration(at)) {
@@ -272,8 +305,8 @@ func (r *Route) sharedOrder(key []byte, at int64) []*remote.Node {
 	return order
 }
 
-// sparingMembers returns the start of a first round's order. While the two caches of a key answer, be it only to refuse,
-// a read stays with them. The reads that busy caches shed would keep the members from supplying those.
+// sparingMembers returns the caches of a first round's order. While the two of a key answer, be it only to refuse,
+// a read stays with the caches. The reads that busy caches shed would keep the members from supplying those.
 func (r *Route) sparingMembers(order []*remote.Node) []*remote.Node {
 	roster, at := r.roster.Load(), remote.Now()
 	if !r.cached || roster == nil || roster.of != r || !roster.wide {
@@ -284,7 +317,7 @@ func (r *Route) sparingMembers(order []*remote.Node) []*remote.Node {
 	}) {
 		return order
 	}
-	return order[:2]
+	return slices.DeleteFunc(order, func(n *remote.Node) bool { return slices.Contains(roster.members, n) })
 }
 
 // Spares reports whether a read of key that a cache has kept for some time is not to go to n as well. Caches are mostly late together,
@@ -303,9 +336,12 @@ func (r *Route) Spares(key []byte, n *remote.Node, kept time.Duration) bool {
 		return false
 	case slices.Contains(roster.members, n):
 		return kept < patience || n.Backlog() >= memberReads
-	case kept == 0 || kept >= 2*patience:
+	case kept == 0: // What two have refused for their load is not for a third.
+		first, second := roster.pair(key, roster.stripOf(key), at)
+		return n != first && n != second
+	case kept >= 2*patience:
 		return false
-	case roster.cold(at): // Any other would probably wait for the same pages.
+	case roster.jammed:
 		return kept < leaveTime || !roster.keepsUp(n, at)
 	}
 	// On busy machines many caches are a little slow, and any that is answering is a second chance.
@@ -326,10 +362,10 @@ func (r *Route) Relief(key []byte, epoch httpwire.Optional, from *remote.Node) *
 	}
 	roster := r.rosterAt(at)
 	strip, holders := roster.stripOf(key), min(reach, len(roster.serving))
-	first, second := roster.pair(key, strip)
+	first, second := roster.pair(key, strip, at)
 	if roster.wide && slices.Contains(roster.members, from) {
 		return first
-	} else if epoch.Set {
+	} else if epoch.Set || roster.wide && !roster.jammed && from == second && from.LatestBacklog() < remote.ShortQueue {
 		return nil
 	}
 	if !roster.strays(roster.home(strip), at) {
@@ -355,10 +391,10 @@ func (r *Route) Relief(key []byte, epoch httpwire.Optional, from *remote.Node) *
 }
 
 // Divided reports whether the shard is hot, and each of a few holders is asked about a large part of its keys,
-// or has yet to fetch its own.
+// or most are late.
 func (h *History) Divided() bool {
 	roster, at := h.roster.Load(), int64(remote.Now())
-	return at < h.hotUntil.Load() && (roster == nil || !roster.wide || roster.cold(at))
+	return at < h.hotUntil.Load() && (roster == nil || !roster.wide || roster.jammed)
 }
 
 func (h *History) spreadOf() *spread {

@@ -74,8 +74,13 @@ func TestAReadLeavesTheMembersAloneWhileItsCachesAnswer(t *testing.T) {
 		n.Heard()
 	}
 	asked := func() []*remote.Node { return r.sparingMembers(r.readOrder([]byte{0}, httpwire.Optional{}, keyPace())) }
-	if got := asked(); !slices.Equal(got, r.Holders[testMembers:][:2]) {
-		t.Errorf("the first round has %d nodes, want the key's cache and the next", len(got))
+	if got := asked(); !slices.Equal(got, r.Holders[testMembers:][:reach]) {
+		t.Errorf("the first round has %d nodes, want the key's cache and those within reach", len(got))
+	}
+	for i, n := range asked() {
+		if r.Spares([]byte{0}, n, 0) != (i >= 2) {
+			t.Errorf("once the others have refused, cache %d is spared: %v", i, i < 2)
+		}
 	}
 	for _, n := range r.Holders[testMembers:] {
 		n.ShunAsLiar()
@@ -225,18 +230,45 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	}
 }
 
-func TestReadsGoOnlyToTheirOwnCacheWhileAllAreCold(t *testing.T) {
+func TestReadsGoOnlyToTheirOwnCacheWhileMostAreLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - remote.Now())
 		r := hotRoute(8, 8)
 		r.roster.Store(nil)
-		r.Holders[testMembers].PretendBacklog(longQueue, 0)
-		r.Holders[testMembers].PretendSilence(time.Second)
-		if got := firstAsked(r, 0); got != testMembers || !r.Divided() {
-			t.Errorf("at first a read went to holder %d, and Divided() = %v", got, r.Divided())
+		own, next, others := r.Holders[testMembers], r.Holders[testMembers+1], r.Holders[testMembers+2:]
+		own.PretendBacklog(longQueue, 0)
+		own.PretendSilence(time.Second)
+		for _, when := range []string{"at the start", "long after it"} {
+			for _, n := range others {
+				n.PretendSilence(time.Second)
+			}
+			if got := firstAsked(r, 0); got != testMembers || !r.Divided() || !r.Spares([]byte{0}, next, leaveTime/2) {
+				t.Errorf("%s a read went to holder %d or was hedged, and Divided() = %v", when, got, r.Divided())
+			}
+			time.Sleep(rosterLife)
+			for _, n := range others {
+				n.Heard()
+			}
+			if got := firstAsked(r, 0); got != testMembers+1 || r.Divided() {
+				t.Errorf("%s, once the others answered, a read went to holder %d, and Divided() = %v", when, got, r.Divided())
+			}
+			time.Sleep(warmTime)
 		}
-		if time.Sleep(warmTime); firstAsked(r, 0) != testMembers+1 {
-			t.Errorf("later it went to holder %d", firstAsked(r, 0))
+	})
+}
+
+func TestReadsAndTheirHedgesPassOverCachesThatKeepStalling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		for stalling, want := range map[[2]int][2]int{{0, 1}: {2, 3}, {0, 2}: {1, 3}, {1, 2}: {0, 3}} {
+			r := hotRoute(8, 8)
+			caches := r.Holders[testMembers:]
+			for _, i := range stalling {
+				caches[i].PretendStalling()
+			}
+			if order := r.readOrder([]byte{0}, httpwire.Optional{}, keyPace()); order[0] != caches[want[0]] || order[1] != caches[want[1]] {
+				t.Errorf("while the caches %v stalled, a read went to %d and then to %d, want %v", stalling, slices.Index(caches, order[0]), slices.Index(caches, order[1]), want)
+			}
 		}
 	})
 }
@@ -307,7 +339,7 @@ func TestReadsThatCachesKeepDoNotFallOnTheMembers(t *testing.T) {
 		"all wait for their first pages": {true, 2 * time.Second, all, false, 2 * time.Second},
 		"all are late with an epoch":     {false, 700 * time.Millisecond, all, false, 700 * time.Millisecond},
 		"one has stopped":                {false, time.Hour, one, false, 400 * time.Millisecond},
-		"one has stopped at the start":   {true, time.Hour, one, false, time.Second},
+		"one has stopped at the start":   {true, time.Hour, one, false, 400 * time.Millisecond},
 		"all have stopped":               {false, time.Hour, all, true, time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
