@@ -34,6 +34,10 @@ const (
 	// A node that starts has kept them waiting for all their patience, and meets that backlog until backlogTime after its checks.
 	floodReads, startingFloodReads = 256, 2048
 	backlogTime                    = 10 * time.Second
+	// A shard with suddenReads a second for each core, and suddenFactor times its mean over about usualTime, has a flood.
+	// Its usual readers could not have saved up so many, so it need not outdo the node's writes. That takes watchTime to tell.
+	suddenReads, suddenFactor = 300, 32
+	usualTime, watchTime      = 64 * time.Second, 4 * time.Second
 )
 
 // Reads is the read path, as far as it is measured from here. See reads.Service.
@@ -79,6 +83,9 @@ type Gauge struct {
 	epoch map[uint32]uint64  // reads by shard since the last report of health
 	rates map[uint32]float64 // reads a second of the shards that are hot or have caches
 	runs  map[uint32]uint64  // the reads of each since it has been so
+	usual map[uint32]float64 // the mean rates of the shards that are read
+	// watched is for how long those have been measured.
+	watched time.Duration
 
 	ahead map[uint32]*ahead // of the shards whose slots are being opened
 
@@ -92,7 +99,7 @@ type Gauge struct {
 
 // New returns the Gauge of a node that nobody has read.
 func New(c Config) *Gauge {
-	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy, starting: c.Starting, pressed: c.Pressed, ahead: map[uint32]*ahead{}}
+	return &Gauge{env: c.Env, session: c.Session, shards: c.Shards, reads: c.Reads, crowded: c.Crowded, busy: c.Busy, starting: c.Starting, pressed: c.Pressed, ahead: map[uint32]*ahead{}, usual: map[uint32]float64{}}
 }
 
 // Held reports whether readers had lately been held back at the last pulse.
@@ -153,6 +160,7 @@ func (h *Gauge) lacksCaches(shard uint32) bool {
 func (h *Gauge) Pulse(taken uint64) (measured bool) {
 	// An early pulse may fall between two bursts of reads, and would take the flood to be over.
 	if measured = h.env.Now()-h.at >= peers.PulseInterval-peers.MaxPulseShift; measured {
+		h.watched += min(h.env.Now()-h.at, watchTime)
 		h.measure(taken)
 	}
 	return measured
@@ -186,10 +194,10 @@ func (h *Gauge) measure(taken uint64) {
 	}
 	// Caches relieve a node only of shards that make much of its work.
 	// A node that its host starves seems crowded by a few reads, so they must also be half as many as the writes that it takes.
-	overruns := func(reads float64) bool {
-		return share*reads > overrunWork*allReads && 2*reads > float64(taken-h.taken)
+	overruns := func(reads float64, sudden bool) bool {
+		return share*reads > overrunWork*allReads && (sudden || 2*reads > float64(taken-h.taken))
 	}
-	overrun, busy, flood := overruns(hotReads) || len(h.overrun) > 0 && h.held, 0.0, uint64(floodReads)
+	busy, flood := 0.0, uint64(floodReads)
 	if h.starting() {
 		h.backlogUntil = now + backlogTime
 	}
@@ -209,8 +217,10 @@ func (h *Gauge) measure(taken uint64) {
 		}
 		report := wire.Heat{Shard: number, ReadsPerSecond: uint32(max(rate, (rate+last)/2)), BusyPercent: uint8(100 * busy), Refusing: h.reads.TakeRefusing(number)}
 		// The reads that the node serves as a cache do not make one of its own shards the culprit.
-		culprit := h.shards.Get(number) == nil || cachedReads == 0 || overruns(hotReads-cachedReads) || slices.Contains(before, number)
-		culprit = culprit && (!h.pressed() || rate >= pressedReads*float64(h.env.Cores()))
+		sudden := h.isSudden(number, rate)
+		overrun := overruns(hotReads, sudden) || len(before) > 0 && h.held
+		culprit := h.shards.Get(number) == nil || cachedReads == 0 || overruns(hotReads-cachedReads, sudden) || slices.Contains(before, number)
+		culprit = culprit && (sudden || !h.pressed() || rate >= pressedReads*float64(h.env.Cores()))
 		if report.Overrun = overrun && culprit && runs[number] >= flood && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, number)
 		}
@@ -221,8 +231,27 @@ func (h *Gauge) measure(taken uint64) {
 		h.quietUntil = now + overrunLogGap
 	}
 	h.fillValues()
+	h.noteUsual(counts, elapsed)
 	h.at, h.taken, h.rates, h.runs = now, taken, rates, runs
 	h.reads.KeepHot(h.held && len(h.overrun) > 0)
+}
+
+// isSudden reports whether a shard that the node leads is read far more than it has been.
+func (h *Gauge) isSudden(shard uint32, rate float64) bool {
+	s := h.shards.Get(shard)
+	return s != nil && s.Leads() && h.watched >= watchTime && rate >= max(suddenReads*float64(h.env.Cores()), suddenFactor*h.usual[shard])
+}
+
+func (h *Gauge) noteUsual(counts map[uint32]uint64, elapsed time.Duration) {
+	kept := math.Exp(-elapsed.Seconds() / usualTime.Seconds())
+	for shard := range h.usual {
+		if h.usual[shard] *= kept; h.usual[shard] < 1/usualTime.Seconds() {
+			delete(h.usual, shard)
+		}
+	}
+	for shard, count := range counts {
+		h.usual[shard] += float64(count) / max(elapsed, usualTime).Seconds()
+	}
 }
 
 // warm has the values of a hot shard fetched, unless its caches are to serve them.

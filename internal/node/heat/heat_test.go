@@ -13,9 +13,10 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// hotReads is a read path in which shard 0 is hot, and gets some of all the reads between two looks.
+// hotReads is a read path in which one shard is hot, and gets some of all the reads between two looks.
 type hotReads struct {
 	Reads
+	shard       uint32
 	hot, others uint64
 	share       float64 // of the node's work, if they crowd it
 	starting    bool
@@ -34,10 +35,10 @@ func newGauge(t *testing.T, reads *hotReads) (*nodetest.Node, *Gauge) {
 }
 
 func (r *hotReads) TakeReadCounts(time.Duration) map[uint32]uint64 {
-	return map[uint32]uint64{0: r.hot, 1: r.others}
+	return map[uint32]uint64{r.shard: r.hot, 1: r.others}
 }
 
-func (*hotReads) Hot(shard uint32) bool    { return shard == 0 }
+func (r *hotReads) Hot(shard uint32) bool  { return shard == r.shard }
 func (*hotReads) KeepHot(bool)             {}
 func (*hotReads) TakeRefusing(uint32) bool { return false }
 func (*hotReads) Warm(uint32) func()       { return nil }
@@ -65,6 +66,29 @@ func TestOrdinaryReadsOverrunNoNodeThatHoldsItsSendersBack(t *testing.T) {
 	for hot, want := range map[uint64]time.Duration{60: time.Hour, 1000: surgeGap} {
 		if took := surge(newGauge(t, &hotReads{hot: hot, share: 1, pressed: true})); took != want {
 			t.Errorf("%d reads in each %v: an overrun after %v, want %v", hot, surgeGap, took, want)
+		}
+	}
+}
+
+func TestASuddenFloodOverrunsANodeWhateverItsWrites(t *testing.T) {
+	const writesPerSecond, floodPerSecond = 4000, 600
+	perSecond := func(n uint64, d time.Duration) uint64 { return n * uint64(d) / uint64(time.Second) }
+	for usual, want := range map[uint64]bool{0: true, 8: true, 100: false} {
+		reads, taken := &hotReads{share: 1, pressed: true}, uint64(0)
+		n, h := newGauge(t, reads)
+		n.Serve(nodetest.State(2, 1))
+		n.Run()
+		reads.shard = 2
+		pulse := func(readsPerSecond uint64, total time.Duration) {
+			for range total / peers.PulseInterval {
+				n.Time, taken = n.Time+peers.PulseInterval, taken+perSecond(writesPerSecond, peers.PulseInterval)
+				reads.hot = perSecond(readsPerSecond, peers.PulseInterval)
+				h.Pulse(taken)
+			}
+		}
+		pulse(usual, usualTime)
+		if pulse(floodPerSecond, time.Second); h.Overrun() != want {
+			t.Errorf("after %d reads a second, %d overrun the node: %v", usual, floodPerSecond, !want)
 		}
 	}
 }
