@@ -54,6 +54,8 @@ const (
 	leastShare = 32
 	// A machine that is over fullBusy would keep its readers waiting, so one that caches another shard already comes first.
 	fullBusy = 0.7
+	// The fullest one in shunnedPart of the machines, if they are over that, cache only for a shard that has under fewCaches.
+	shunnedPart = 4
 	// maxCached bounds the shards that gain caches in one epoch.
 	maxCached = 8
 )
@@ -78,7 +80,7 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 	usual := r.usualLoad(heat)
 	for _, s := range r.shards {
 		now := state.Shard(s.Shard.Shard)
-		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached || usual.explains(heat[now.Shard]) || usual.ordinary(s.reads) {
+		if !now.InRoot() || !usual.standsOut(s, heat[now.Shard]) || len(now.Caches) > 0 || s.awaitsCaches(state) || len(reliefs) == maxCached {
 			continue
 		}
 		s.Shard, s.heat, s.strain, s.cachesDue = now, heat[now.Shard], 1, state.Epoch+1
@@ -116,7 +118,7 @@ func (r *round) planCaches() {
 	r.markFeeders(heat)
 	usual := r.usualLoad(heat)
 	for _, s := range r.shards {
-		if len(s.Caches) == 0 {
+		if s.noteReads(); len(s.Caches) == 0 {
 			if s.awaitsCaches(r.state) {
 				continue
 			}
@@ -180,7 +182,7 @@ func (r *round) membersCapacity(s *shard) (capacity float64) {
 // Without caches they may all be asking the primary.
 func (r *round) overrun(s *shard, usual usualLoad) bool {
 	if s.servedEpochs++; len(s.Caches) == 0 {
-		return s.heat.Overrun > 0 && !usual.explains(s.heat) && !usual.ordinary(s.reads)
+		return usual.standsOut(s, s.heat)
 	}
 	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Caches) && (!usual.full || !usual.explains(s.heat))
 }
@@ -258,6 +260,16 @@ func (h *host) machine() machine {
 	return machine{strings.TrimRight(h.Addr, "0123456789"), h.Domain}
 }
 
+// shunnedFrom returns how much of a machine may be taken before it is among the fullest.
+func (r *round) shunnedFrom() float64 {
+	taken := []float64{0}
+	for _, h := range r.lightest {
+		taken = append(taken, h.taken)
+	}
+	slices.Sort(taken)
+	return max(fullBusy, taken[len(taken)-1-len(r.lightest)/shunnedPart])
+}
+
 // chooseCaches makes up a shortfall. It takes the lightest nodes, first those that have nothing to do with a hot shard
 // and cores to spare. A machine gets one node of a shard at most, since a second would add no core.
 func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
@@ -273,6 +285,7 @@ func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
 		}
 	}
 	const all = math.MaxFloat32
+	shunned := r.shunnedFrom()
 	// A hot spot that has just moved away leaves every machine looking busy, and a
 	// shard that got only a few caches would wait for those before it got more.
 	for _, pass := range [...]struct {
@@ -284,7 +297,7 @@ func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
 				break
 			}
 			m := h.machine()
-			if h.taken-busy[m]/r.capacity(h) > pass.loaded {
+			if h.taken-busy[m]/r.capacity(h) > pass.loaded || h.taken > shunned && (count >= fewCaches || pass.busiest < all) {
 				continue
 			}
 			if taken[m] || busy[m] > pass.busiest*r.capacity(h) || pass.busiest == 0 && h.caching || slices.Contains(s.Leaving, h.ID) ||

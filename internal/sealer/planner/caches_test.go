@@ -316,3 +316,42 @@ func TestAShardThatHasCooledLosesItsCachesThoughAllNodesAreFull(t *testing.T) {
 		t.Errorf("it has %d caches", len(w.Shard(0).Caches))
 	}
 }
+
+func TestASuddenFloodGetsCachesAtOnceOnFullMachines(t *testing.T) {
+	t.Parallel()
+	for usual, want := range map[float64]bool{0: true, 10: true, 100: false} {
+		w := newWorld(t, 240, 512)
+		w.pace = func(wire.Peer) wire.Pace { return wire.Pace{MachinePercent: 90} }
+		for i := range w.loads {
+			w.loads[i].Reads = uint64(usual * testInterval.Seconds())
+		}
+		w.run(2 * settleEpochs)
+		w.heat = func(p wire.Peer) []wire.Heat {
+			if p != w.Shard(0).Primary {
+				return nil
+			}
+			return []wire.Heat{{ReadsPerSecond: 600, Overrun: true}}
+		}
+		if w.run(1); len(w.Shard(0).Caches) > 0 != want {
+			t.Errorf("after %v reads a second, 600 that overran its primary brought %d caches", usual, len(w.Shard(0).Caches))
+		}
+	}
+}
+
+func TestTheFullestMachinesCacheNoneOfFourHotShards(t *testing.T) {
+	t.Parallel()
+	const hot = 4
+	w, starved := askedWorld(t, hot, 12_500, 1000, 2500), func(p wire.Peer) bool { return p%4 == 0 }
+	heat := w.heat
+	w.heat, w.pace = nil, func(p wire.Peer) wire.Pace {
+		return wire.Pace{MachinePercent: uint8(60 + 15*oneIf(p%2 == 0 || p%8 == 1) + 20*oneIf(starved(p)))}
+	}
+	w.run(3)
+	w.heat = heat
+	w.run(2)
+	for number := range uint32(hot) {
+		if caches := w.Shard(number).Caches; len(caches) < 2*overrunGrowth || slices.ContainsFunc(caches, starved) {
+			t.Errorf("shard %d has the caches %v, want many, and no multiple of four", number, caches)
+		}
+	}
+}

@@ -55,6 +55,7 @@ type trend struct {
 
 	needs        [steadyEpochs]float64 // the capacity that it needed in each of the last epochs
 	lastEasyRoom float64
+	usualReads   float64 // a second, averaged over usualEpochs; zero until the first plan
 
 	splitEpochs uint64 // for which a split has been reserved
 	splitAfter  uint64 // the beat before which none is tried again

@@ -13,18 +13,23 @@ import (
 type usualLoad struct {
 	reads float64 // a second, for each core
 	full  bool
+	// swamped says that readers overrun most nodes.
+	swamped bool
 }
+
+// A shard has a flood once it is read suddenFactor times as much as its mean over about usualEpochs.
+const suddenFactor, usualEpochs = 32, 64
 
 // usualLoad goes by the newest heat too, so it sees a surge of all the readers within the epoch.
 func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
 	if len(r.lightest) == 0 || len(heat) == 0 {
 		return usual
 	}
-	served := make([]float64, len(r.hosts))
+	served, overrun := make([]float64, len(r.hosts)), 0
 	for _, s := range r.shards {
 		reads := max(s.reads, heat[s.Shard.Shard].Reads)
 		if len(s.Caches) == 0 {
-			served[s.Primary.Number()] += reads
+			served[s.Primary.Number()], overrun = served[s.Primary.Number()]+reads, overrun+heat[s.Shard.Shard].Overrun
 		}
 		for _, p := range s.Caches {
 			served[p.Number()] += reads / float64(len(s.Caches))
@@ -35,11 +40,28 @@ func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
 		reads[i], full = served[h.ID.Number()]/float64(max(1, h.cores)), full+oneIf(h.taken > fullBusy)
 	}
 	slices.Sort(reads)
+	usual.swamped = 2*overrun > len(reads)
 	// Full nodes hold their readers back, so what they serve may be little, and comes in bursts.
 	if usual.reads, usual.full = reads[(len(reads)-1)/2], 2*full > len(reads); usual.full {
 		usual.reads = max(usual.reads, min(floodReads, float64(r.policy.MirrorReads)))
 	}
 	return usual
+}
+
+// standsOut reports whether a shard that has no caches is to get some for its heat. A flood gets them at
+// once even on full machines, since its usual readers could not have saved up so many reads.
+func (u usualLoad) standsOut(s *shard, heat health.Heat) bool {
+	sudden := s.usualReads > 0 && heat.OverrunReads >= max(suddenFactor*s.usualReads, floodReads*heat.OverrunCores) && !u.swamped
+	return heat.Overrun > 0 && (sudden || !u.explains(heat) && !u.ordinary(s.reads))
+}
+
+// noteReads follows each plan.
+func (s *shard) noteReads() {
+	if s.usualReads > 0 {
+		s.usualReads = max(1, s.usualReads+(s.reads-s.usualReads)/usualEpochs)
+	} else if s.reports > 0 {
+		s.usualReads = max(1, s.reads)
+	}
 }
 
 // explains reports whether a shard's overrun holders serve too few of its reads for caches to help.
