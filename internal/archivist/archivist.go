@@ -41,12 +41,14 @@ const defaultVolumeBytes = 1 << 30
 
 // The parts of Config.MemoryBytes, in sixteenths. The rest is for the followed shards' lists and keys.
 const (
-	libraryShare = 4
-	openersShare = 3
+	libraryShare = 3
+	editsShare   = 1
+	stagedShare  = 1
+	openersShare = 2
 	termsShare   = 1
 	listsShare   = 1
 	pullsShare   = 2
-	shardsShare  = 16 - libraryShare - openersShare - termsShare - listsShare - pullsShare
+	shardsShare  = 16 - libraryShare - editsShare - stagedShare - openersShare - termsShare - listsShare - pullsShare
 )
 
 // followedShardBytes is what it takes to follow the smallest shard.
@@ -187,7 +189,8 @@ func Open(cfg Config) (*Archive, error) {
 	saved, _ := a.savedLimits()
 	a.enforce(saved)
 	a.library, err = volume.Open(volume.Config{
-		FS: cfg.FS, Dir: cfg.Dir, Shelf: a.shelf, ObjectsDir: cfg.ObjectsDir, Params: a.params, MemoryBytes: part * libraryShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
+		FS: cfg.FS, Dir: cfg.Dir, Shelf: a.shelf, ObjectsDir: cfg.ObjectsDir, Params: a.params, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
+		MemoryBytes: part * libraryShare, EditBytes: part * editsShare, StagedBytes: part * stagedShare,
 	})
 	return a, err
 }

@@ -18,8 +18,8 @@ import (
 )
 
 // This file adds one epoch to a volume, after three checks (R18). The shards' top openings fit the signed
-// root. Each changed page list moves its shard's commitment to the sealed one. And each changed page, read
-// back from the volume, has the digest in that list.
+// root. Each changed page list moves its shard's commitment to the sealed one. And each changed page, as
+// the volume now has it, has the digest in that list.
 
 // shardBytes is about the memory that pulling one shard takes, and maxShardsAtOnce hides the round trips.
 const shardBytes, maxShardsAtOnce = 4 * wire.PullBytes, 32

@@ -17,6 +17,9 @@ import (
 // maxPageRecords ends a reply that would never end. No node has the memory for such a page.
 const maxPageRecords = 1 << 22
 
+// maxHintBytes of a shard's hints stay in memory for their check. More are read back from the index.
+const maxHintBytes = 2 * wire.PullBytes
+
 // fetchRows gives the changed pages their rows. It first asks for the keys that were written, which are only
 // a hint. A page that they do not make right is fetched whole. A copy has no hint, but keeps what earlier ones left.
 func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
@@ -57,14 +60,28 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 func (p *puller) fetchHints(ctx context.Context, c *change, wrong []int) ([]int, error) {
 	if taken, err := p.takeHints(c, wrong); taken {
 		if err == nil {
-			wrong, err = p.writer.Check(c.list, c.older, wrong)
+			wrong, err = p.writer.CheckWritten(c.list, c.older, wrong, c.delta.Written)
 		}
 		return wrong, own(err)
 	}
-	store := func(_ wire.KeyRange, written []wire.Written) error { return p.writer.Write(written) }
+	// all has every row that has been stored, until those are too many, or pages are asked for a second time.
+	all, roomBytes := []wire.Written{}, maxHintBytes
+	store := func(_ wire.KeyRange, written []wire.Written) error {
+		if roomBytes -= new(wire.Delta{Written: written}).Bytes(); roomBytes < 0 {
+			all = nil
+		} else if all != nil {
+			all = append(all, written...)
+		}
+		return p.writer.Write(written)
+	}
 	err := p.gather(ctx, c, true, wrong, store, func(last wire.Peer) (_ []int, err error) {
+		if all != nil {
+			wrong, err = p.writer.CheckWritten(c.list, c.older, wrong, all)
+		} else {
+			wrong, err = p.writer.Check(c.list, c.older, wrong)
+		}
 		// Damaged archives may each have lost another write to a page. Then none has it whole, but one has this write.
-		if wrong, err = p.writer.Check(c.list, c.older, wrong); len(wrong) > 0 && last.IsArchive() {
+		if all = nil; len(wrong) > 0 && last.IsArchive() {
 			return wrong, wire.Failf(wire.NotHeld, "some writes are missing")
 		}
 		return nil, own(err)

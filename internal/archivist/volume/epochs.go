@@ -83,6 +83,10 @@ func (all *tops) Walk(c *codec.C) {
 	})
 }
 
+func (all *tops) find(shard uint32) (at int, found bool) {
+	return slices.BinarySearchFunc(*all, shard, func(t top, shard uint32) int { return cmp.Compare(t.shard, shard) })
+}
+
 func topsOf(shards []wire.SealedShard) tops {
 	all := make(tops, len(shards))
 	for i := range shards {
@@ -162,7 +166,7 @@ func (v *Volume) Fill(epoch uint64, shards []wire.SealedShard) error {
 			if err := v.inForce(db, stepPrefix(s.Shard), epoch, last); err != nil {
 				return err
 			}
-			at, found := slices.BinarySearchFunc(all, s.Shard, func(t top, shard uint32) int { return cmp.Compare(t.shard, shard) })
+			at, found := all.find(s.Shard)
 			if !found || !fill(v.library.cfg.Params.Shape, s, all[at], last) {
 				return fmt.Errorf("shard %d has no top opening at epoch %d", s.Shard, epoch)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// This file makes a volume's objects from its index, which has just hashed each changed page.
+// This file makes a volume's objects from its index, or from the rows that have just been checked.
 // The same code stores a new epoch, replaces a lost object, and converts a volume of an earlier release.
 
 // An exporter goes through epochs in a row.
@@ -23,6 +24,75 @@ type exporter struct {
 	// These are of the epoch before. What is missing is read when it is needed.
 	table objects.Table
 	lists map[uint32]*List
+}
+
+// known is what need not be read from the index for an epoch. Any of it may be missing.
+type known struct {
+	lists map[uint32]*List
+	table objects.Table
+	// rows has all that the epoch has written in some shards.
+	rows map[uint32][]wire.Written
+}
+
+// staged has the rows that led to some lists of the next epoch, as far as there is memory for them. It is safe for concurrent use.
+type staged struct {
+	memory *allowance
+
+	mu    sync.Mutex
+	rows  map[*List][]wire.Written
+	bytes int
+}
+
+func (s *staged) put(l *List, written []wire.Written) {
+	const writtenBytes = 64
+	bytes := new(wire.Delta{Written: written}).Bytes() + writtenBytes*len(written)
+	if !s.memory.take(bytes) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rows == nil {
+		s.rows = map[*List][]wire.Written{}
+	}
+	s.rows[l], s.bytes = written, s.bytes+bytes
+}
+
+func (s *staged) rowsOf(lists map[uint32]*List) map[uint32][]wire.Written {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	byShard := make(map[uint32][]wire.Written, len(s.rows))
+	for shard, l := range lists {
+		if written, ok := s.rows[l]; ok {
+			byShard[shard] = written
+		}
+	}
+	return byShard
+}
+
+func (s *staged) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.memory.give(s.bytes)
+	s.rows, s.bytes = nil, 0
+}
+
+// tableAfter returns what table will for the epoch that a Commit was given, or nil unless x has that of the one before.
+func (x *exporter) tableAfter(shards []wire.SealedShard, all tops, changed map[uint32]*List) objects.Table {
+	t := make(objects.Table, len(shards))
+	for i := range shards {
+		s := &shards[i]
+		if l, ok := changed[s.Shard]; ok {
+			t[i] = objects.Shard{Number: s.Shard, Lo: s.Lo, Hi: s.Hi, Seq: s.Cut.Seq, Data: s.Data.Bytes(), Lacked: l == nil}
+		} else if was := x.table.Over(s.Lo, s.Hi); len(was) == 1 && was[0].Number == s.Shard {
+			t[i] = was[0]
+			t[i].Lo, t[i].Hi = s.Lo, s.Hi
+		} else {
+			return nil
+		}
+		at, _ := all.find(s.Shard)
+		t[i].SetTop(all[at].points)
+	}
+	return t
 }
 
 // table returns an epoch's shards as an object has them.
@@ -38,7 +108,7 @@ func (v *Volume) table(epoch uint64) (t objects.Table, _ error) {
 			for i := range shards {
 				s, last := &shards[i], new(step)
 				bounds := v.upTo(stepPrefix(s.Shard), epoch)
-				at, found := slices.BinarySearchFunc(all, s.Shard, func(t top, shard uint32) int { return cmp.Compare(t.shard, shard) })
+				at, found := all.find(s.Shard)
 				if !found || !it.SeekLT(bounds.UpperBound) || !slices.Equal(it.Key()[:len(bounds.LowerBound)], bounds.LowerBound) {
 					return fmt.Errorf("shard %d has no state at epoch %d", s.Shard, epoch)
 				} else if err := codec.Decode(it.Value(), last); err != nil {
@@ -57,17 +127,19 @@ func sealedOf(s *objects.Shard) *wire.SealedShard {
 	return &wire.SealedShard{ShardState: wire.ShardState{Shard: s.Number, Lo: s.Lo, Hi: s.Hi}}
 }
 
-// export adds the next epoch to b. known has any of its lists.
-func (x *exporter) export(b *objects.Builder, known map[uint32]*List) (err error) {
+// export adds the next epoch to b.
+func (x *exporter) export(b *objects.Builder, k known) (err error) {
 	v, epoch := x.volume, x.next
 	if x.table == nil && epoch > v.first {
 		if x.table, err = v.table(epoch - 1); err != nil {
 			return err
 		}
 	}
-	table, err := v.table(epoch)
-	if err != nil {
-		return err
+	table := k.table
+	if table == nil {
+		if table, err = v.table(epoch); err != nil {
+			return err
+		}
 	}
 	root, err := v.SignedRoot(epoch)
 	if err == nil {
@@ -76,7 +148,7 @@ func (x *exporter) export(b *objects.Builder, known map[uint32]*List) (err error
 	lists := make(map[uint32]*List, len(table))
 	for i := 0; i < len(table) && err == nil; i++ {
 		if s := &table[i]; !s.Lacked {
-			lists[s.Number], err = x.exportShard(b, s, known[s.Number])
+			lists[s.Number], err = x.exportShard(b, s, k)
 		}
 	}
 	if err == nil {
@@ -85,9 +157,9 @@ func (x *exporter) export(b *objects.Builder, known map[uint32]*List) (err error
 	return err
 }
 
-// exportShard returns the shard's list, if that was needed. list may be nil.
-func (x *exporter) exportShard(b *objects.Builder, s *objects.Shard, list *List) (_ *List, err error) {
-	v, before := x.volume, x.table.Over(s.Lo, s.Hi)
+// exportShard returns the shard's list, if that was needed.
+func (x *exporter) exportShard(b *objects.Builder, s *objects.Shard, k known) (_ *List, err error) {
+	v, before, list := x.volume, x.table.Over(s.Lo, s.Hi), k.lists[s.Number]
 	// The rows of a range that was lacked or not kept are unchecked, so no change can be told from them.
 	whole := before == nil || before.Lacking() > 0
 	var older *List
@@ -112,11 +184,16 @@ func (x *exporter) exportShard(b *objects.Builder, s *objects.Shard, list *List)
 	if !pages.Whole {
 		pages.Pages = list.EditsSince(older)
 	}
+	if err = b.AddChange(s.Number, whole, pages); err != nil {
+		return nil, err
+	} else if written, ok := k.rows[s.Number]; ok && !whole {
+		return list, b.AddRows(written)
+	}
 	request := &wire.RecordsRequest{Pull: wire.Pull{Cut: wire.Mark{Epoch: x.next}}, Ranges: list.Ranges(list.Unlike(older))}
 	if !whole {
 		request.Base = &wire.Mark{Epoch: x.next - 1}
 	}
-	for err = b.AddChange(s.Number, whole, pages); err == nil; {
+	for err == nil {
 		reply, failed := v.Records(request)
 		if failed != nil {
 			return nil, failed
@@ -193,7 +270,7 @@ func (v *Volume) Export(ctx context.Context) error {
 		x = &exporter{volume: v, next: missing[0].First}
 	}
 	for x.next < missing[0].End && !b.Full() {
-		if err := cmp.Or(ctx.Err(), x.export(b, nil)); err != nil {
+		if err := cmp.Or(ctx.Err(), x.export(b, known{})); err != nil {
 			return err
 		}
 	}

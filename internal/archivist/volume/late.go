@@ -40,7 +40,7 @@ func (w *Writer) exportLate() error {
 	if !w.late.unexported {
 		return nil
 	}
-	err := w.export(&w.late.exporter, w.late.lists)
+	err := w.export(&w.late.exporter, known{lists: w.late.lists})
 	w.late.unexported = err != nil
 	w.Touch()
 	return err
@@ -54,7 +54,7 @@ func (w *Writer) Behind(epoch uint64, overlaps func(lo, hi []byte) bool) (*Write
 	} else if w.late.exporter.next != epoch || w.late.lists == nil {
 		w.late = lateState{exporter: exporter{volume: w.Volume, next: epoch}}
 	}
-	behind := &Writer{Volume: w.Volume, ahead: w, epoch: epoch, lists: map[uint32]*List{}}
+	behind := &Writer{Volume: w.Volume, heads: new(headFile), staged: &staged{memory: new(allowance)}, ahead: w, epoch: epoch, lists: map[uint32]*List{}}
 	if epoch == w.first {
 		return behind, nil, nil
 	}

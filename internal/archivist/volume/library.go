@@ -53,8 +53,10 @@ type Config struct {
 	ObjectsDir  string // the shelf's folder
 	Params      scheme.Params
 	MemoryBytes int64 // for caches and unflushed writes
-	Files       int   // the most to hold open
-	Log         *slog.Logger
+	// Writers keep up to EditBytes of their pages' latest edits, and StagedBytes of rows that are yet to be exported. Both save only time.
+	EditBytes, StagedBytes int64
+	Files                  int // the most to hold open
+	Log                    *slog.Logger
 	// Fail ends the process after a failed write to a log, whose outcome is unknown (R13).
 	Fail func(error)
 }
@@ -73,6 +75,8 @@ type Library struct {
 	refusesFiles atomic.Bool
 	probing      sync.Mutex
 
+	editBytes, stagedBytes allowance
+
 	mu      sync.Mutex
 	volumes []*Volume // by ascending first epoch; replaced and never changed
 	made    uint64    // the highest number in a volume's name
@@ -88,6 +92,8 @@ func Open(cfg Config) (*Library, error) {
 		return nil, err
 	}
 	s := &Library{cfg: cfg, cache: pebble.NewCache(cfg.MemoryBytes / 2)}
+	s.editBytes.leftBytes.Store(cfg.EditBytes)
+	s.stagedBytes.leftBytes.Store(cfg.StagedBytes)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	for _, name := range names {
 		if err := s.load(name); err != nil {
@@ -101,6 +107,7 @@ func (s *Library) newVolume(first, number uint64) *Volume {
 	name := objects.RunName(first, number)
 	v := &Volume{library: s, dir: s.cfg.FS.PathJoin(s.cfg.Dir, name), first: first, run: s.cfg.Shelf.Run(name), native: true, changed: make(chan struct{}, 1)}
 	v.summary.Store(&summary{End: first})
+	v.headFile.init(v)
 	return v
 }
 
@@ -261,15 +268,29 @@ func (s *Library) Bytes() (bytes int64) {
 	return bytes
 }
 
-// Room returns ErrFull while nothing may be written.
+// Room returns ErrFull while nothing may be written. The heads go first, since they save only time.
 func (s *Library) Room() error {
+	if !s.isFull() {
+		return nil
+	}
+	for _, v := range s.All() {
+		v.headFile.drop()
+	}
+	return ErrFull
+}
+
+func (s *Library) isFull() bool {
 	if s.awaitingRoom.Load() > 0 || s.refusesFiles.Load() && s.probe() { // A file system that cannot say, or that has a quota, is full when a write says so.
-		return ErrFull
+		return true
 	}
-	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < reserveOf(usage) {
-		return ErrFull
-	}
-	return nil
+	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+	return err == nil && usage.AvailBytes < reserveOf(usage)
+}
+
+// maySpare is HasRoomFor, but gives a file system that cannot say the benefit of the doubt.
+func (s *Library) maySpare(bytes int64) bool {
+	_, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+	return err != nil || s.HasRoomFor(bytes)
 }
 
 // HasRoomFor reports whether so many bytes are known to be free, beside twice the reserve.
@@ -359,8 +380,9 @@ func (s *Library) create(first uint64, remnant bool) (*Writer, error) {
 	}
 	v.written.Store(true)
 	v.patient.Store(true)
+	v.headFile.open()
 	s.add(v)
-	return &Writer{Volume: v, exporter: exporter{volume: v, next: first}}, nil
+	return v.newWriter(first), nil
 }
 
 // Delete removes a volume's index for good, unless it is being written. The caller sees to its objects.
@@ -420,6 +442,7 @@ func (s *Library) Stop() { s.stop() }
 // Close closes every volume. No other call may overlap or follow it.
 func (s *Library) Close() (err error) {
 	for _, v := range s.All() {
+		v.headFile.drop()
 		err = errors.Join(err, v.close())
 	}
 	s.stop()

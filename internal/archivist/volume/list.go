@@ -2,8 +2,8 @@ package volume
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"sort"
 
@@ -41,43 +41,67 @@ func NewList(shape scheme.Shape, shard *wire.SealedShard, pages []wire.PageInfo)
 // With returns l after some edits, which must leave pages that tile the shard's range.
 func (l *List) With(shape scheme.Shape, shard *wire.SealedShard, edits []wire.PageInfo) (*List, error) {
 	next, changes := *l, make([]commitment.Change, len(edits))
-	moved := len(l.pages) == 0 || !l.HasRange(shard)
+	moved := map[uint32]*wire.PageInfo{} // the last edit of each slot whose page any of them moves
 	for i, e := range edits {
 		if uint64(e.Slot) >= uint64(shape.Slots()) || len(e.Lo) > wire.MaxKeyBytes {
 			return nil, errBadList
 		}
-		changes[i], moved = commitment.Change{Slot: e.Slot, Value: e.Digest}, moved || l.moves(e)
+		if changes[i] = (commitment.Change{Slot: e.Slot, Value: e.Digest}); l.moves(e) || moved[e.Slot] != nil {
+			moved[e.Slot] = &edits[i]
+		}
 	}
-	if next.Values = l.Values.With(changes); !moved {
+	if next.Values = l.Values.With(changes); len(moved) == 0 && len(l.pages) > 0 && l.HasRange(shard) {
 		return &next, nil
 	}
-	starts := make(map[uint32][]byte, len(l.pages)+len(edits))
-	for _, p := range l.pages {
-		starts[p.slot] = p.lo
-	}
-	for _, e := range edits {
-		if starts[e.Slot] = bytes.Clone(e.Lo); e.Digest.IsZero() {
-			delete(starts, e.Slot)
-		}
-	}
-	if len(starts) == 0 {
-		return nil, errBadList
-	}
 	next.lo, next.hi = bytes.Clone(shard.Lo), bytes.Clone(shard.Hi)
-	next.pages, next.index = make([]place, 0, len(starts)), make([]int32, 1+slices.Max(slices.Collect(maps.Keys(starts))))
-	for slot, lo := range starts {
-		next.pages = append(next.pages, place{slot, lo})
-	}
-	slices.SortFunc(next.pages, func(a, b place) int { return bytes.Compare(a.lo, b.lo) })
-	for i, p := range next.pages {
-		if next.index[p.slot] = int32(i + 1); !page.Below(p.lo, next.Keys(i).Hi) || i > 0 && len(p.lo) == 0 {
-			return nil, errBadList
-		}
-	}
-	if !bytes.Equal(next.pages[0].lo, next.lo) {
+	var ok bool
+	if next.pages, ok = l.placesAfter(moved); !ok || len(next.pages) == 0 ||
+		!bytes.Equal(next.pages[0].lo, next.lo) || !page.Below(next.pages[len(next.pages)-1].lo, next.hi) {
 		return nil, errBadList
+	}
+	next.index = make([]int32, 1+slices.MaxFunc(next.pages, func(a, b place) int { return cmp.Compare(a.slot, b.slot) }).slot)
+	for i, p := range next.pages {
+		next.index[p.slot] = int32(i + 1)
 	}
 	return &next, nil
+}
+
+// placesAfter returns l's pages after some have moved, and reports whether their starts all differ. It compares
+// few keys, since a full shard splits a page in every other epoch.
+func (l *List) placesAfter(moved map[uint32]*wire.PageInfo) (all []place, ok bool) {
+	var gone []int
+	var added []place
+	for slot, e := range moved {
+		if i, had := l.indexOf(slot); had {
+			gone = append(gone, i)
+		}
+		if !e.Digest.IsZero() {
+			added = append(added, place{slot, bytes.Clone(e.Lo)})
+		}
+	}
+	byStart := func(a, b place) int { return bytes.Compare(a.lo, b.lo) }
+	slices.Sort(gone)
+	slices.SortFunc(added, byStart)
+	all = make([]place, 0, len(l.pages)-len(gone)+len(added))
+	from := 0
+	keepUpTo := func(end int) {
+		for ; len(gone) > 0 && gone[0] < end; gone = gone[1:] {
+			all, from = append(all, l.pages[from:gone[0]]...), gone[0]+1
+		}
+		all, from = append(all, l.pages[from:end]...), end
+	}
+	for _, p := range added {
+		at, found := slices.BinarySearchFunc(l.pages, p, byStart)
+		if found {
+			at++
+		}
+		if keepUpTo(at); len(all) > 0 && byStart(all[len(all)-1], p) == 0 {
+			return nil, false
+		}
+		all = append(all, p)
+	}
+	keepUpTo(len(l.pages))
+	return all, true
 }
 
 // HasRange reports whether l covers exactly a shard's keys.
@@ -144,24 +168,23 @@ func (l *List) EditsSince(older *List) (edits []wire.PageInfo) {
 // Unlike returns the ascending indexes of the pages that older, which may be nil, does not have with the same digest and range.
 // A commitment binds the digests alone, so a page is known to have its range only once it has been hashed with it.
 func (l *List) Unlike(older *List) (indexes []int) {
-	if older != nil && older.Shard == l.Shard && &older.pages[0] == &l.pages[0] {
-		for slot := range older.Values.Diff(l.Values) {
-			indexes = append(indexes, int(l.index[slot])-1)
-		}
-		slices.Sort(indexes)
-		return indexes
+	if older == nil {
+		older = new(List)
 	}
-	for i := range l.pages {
-		if older == nil || !older.has(l.PageInfo(i), l.Keys(i).Hi) {
+	for slot := range older.Values.Diff(l.Values) {
+		if i, ok := l.indexOf(slot); ok {
 			indexes = append(indexes, i)
 		}
 	}
-	return indexes
-}
-
-func (l *List) has(p wire.PageInfo, hi []byte) bool {
-	i, ok := l.indexOf(p.Slot)
-	return ok && l.Values.Get(p.Slot) == p.Digest && bytes.Equal(l.pages[i].lo, p.Lo) && bytes.Equal(l.Keys(i).Hi, hi)
+	if len(older.pages) == 0 || &older.pages[0] != &l.pages[0] {
+		for i, p := range l.pages {
+			if j, ok := older.indexOf(p.slot); !ok || !bytes.Equal(older.pages[j].lo, p.lo) || !bytes.Equal(older.Keys(j).Hi, l.Keys(i).Hi) {
+				indexes = append(indexes, i)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }
 
 // Ranges returns the keys of some ascending pages, with neighbours joined.

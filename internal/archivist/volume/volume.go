@@ -68,6 +68,8 @@ type Volume struct {
 	native  bool
 	remnant bool
 	backlog *exporter // Export's
+	// headFile is its Writer's.
+	headFile headFile
 
 	summary                atomic.Pointer[summary]
 	unread, wrong, written atomic.Bool

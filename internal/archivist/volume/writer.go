@@ -16,8 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -36,12 +34,14 @@ const (
 	flushTimeout = time.Minute
 )
 
-// A Writer adds epochs to a Volume, one after another. Rows go in first, and are then read back and
-// hashed, so an epoch of any size takes little memory. Write, Replace and Check may run at once for
+// A Writer adds epochs to a Volume, one after another. Rows go in first, and their pages are then
+// checked, so an epoch of any size takes little memory. Write, Replace and the checks may run at once for
 // different shards. After an error or a crash, Undo comes before they are repeated.
 type Writer struct {
 	*Volume
 	addedBytes atomic.Int64 // since the last Commit
+	heads      *headFile
+	staged     *staged
 
 	// What the last epoch has.
 	layout, tops []byte
@@ -54,13 +54,19 @@ type Writer struct {
 	epoch uint64
 }
 
+// newWriter returns one whose next epoch is yet to be exported.
+func (v *Volume) newWriter(next uint64) *Writer {
+	return &Writer{Volume: v, heads: &v.headFile, staged: &staged{memory: &v.library.stagedBytes}, exporter: exporter{volume: v, next: next}}
+}
+
 // Extend returns the one Writer of v, and the shards of its last epoch.
 func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
 	if err := v.library.roomToOpen(); err != nil {
 		return nil, nil, err
 	}
-	w, last := &Writer{Volume: v, lists: map[uint32]*List{}}, v.Epochs().End-1
-	w.exporter = exporter{volume: v, next: last + 1}
+	last := v.Epochs().End - 1
+	w := v.newWriter(last + 1)
+	w.lists = map[uint32]*List{}
 	shards, err := v.Layout(last)
 	if err == nil {
 		err = v.Fill(last, shards)
@@ -78,7 +84,7 @@ func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
 		err = w.recallLate()
 	}
 	if err == nil {
-		w.layout, w.tops = encodeShards(shards)
+		w.layout, w.tops = codec.Append(nil, (*layout)(&shards)), codec.Append(nil, new(topsOf(shards)))
 		err = v.openToWrite()
 	}
 	return w, shards, err
@@ -105,6 +111,7 @@ func (v *Volume) openToWrite() (err error) {
 	v.written.Store(true)
 	v.patient.Store(true)
 	v.owedEnd.Store(0)
+	v.headFile.open()
 	return nil
 }
 
@@ -239,34 +246,6 @@ func (w *Writer) Undo(keys wire.KeyRange) error {
 	})
 }
 
-// Check returns those of some pages of l whose rows do not give their digests. older, unless nil, had the same keys last.
-func (w *Writer) Check(l, older *List, indexes []int) (wrong []int, err error) {
-	for _, i := range indexes {
-		var like []scheme.Scalar
-		if keys := l.Keys(i); older != nil {
-			for j := older.Find(keys.Lo); j < older.SlotsUsed() && page.Below(older.Keys(j).Lo, keys.Hi); j++ {
-				like = append(like, older.PageInfo(j).Digest)
-			}
-		}
-		p, found, err := w.checkedPage(w.Next(), l, i, like)
-		if err == nil && len(found) > 0 {
-			err = w.addRows(func(_ *pebble.DB, b *rowBatch) error {
-				return b.Set(emptyKey(l.PageInfo(i).Digest), codec.Append(nil, &found), nil)
-			})
-		}
-		if err != nil {
-			return nil, err
-		} else if p == nil {
-			wrong = append(wrong, i)
-		}
-	}
-	return wrong, nil
-}
-
-func encodeShards(shards []wire.SealedShard) (layoutBytes, topsBytes []byte) {
-	return codec.Append(nil, (*layout)(&shards)), codec.Append(nil, new(topsOf(shards)))
-}
-
 // Commit makes the next epoch part of the volume. changed has the list of each shard that is not as
 // in the last epoch, and every page that is Unlike the last list's has passed Check. It has
 // nil for each shard that the epoch is to lack.
@@ -279,7 +258,8 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 		return w.commitLate(shards, changed)
 	}
 	epoch, next, lists := w.Next(), *w.summary.Load(), make(map[uint32]*List, len(shards))
-	layoutBytes, topsBytes := encodeShards(shards)
+	allTops := topsOf(shards)
+	layoutBytes, topsBytes := codec.Append(nil, (*layout)(&shards)), codec.Append(nil, &allTops)
 	err := w.use(func(db *pebble.DB) error {
 		b := db.NewBatch()
 		defer b.Close()
@@ -311,7 +291,7 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 		set([]byte{progressKind}, codec.Append(nil, &next))
 		// The sync covers the rows too. A crash before it leaves some of them, which no epoch of the volume reads.
 		err := b.Commit(pebble.Sync)
-		next.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
+		next.DiskBytes = int64(db.Metrics().DiskSpaceUsage()) + w.heads.endBytes.Load()
 		return err
 	})
 	if err == nil && epoch == w.first {
@@ -320,7 +300,7 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 	if err == nil {
 		// A crash before this leaves the epoch only in the index, and Export finds that.
 		w.exporter.lists = w.lists
-		err = w.export(&w.exporter, lists)
+		err = w.export(&w.exporter, known{lists, w.exporter.tableAfter(shards, allTops, changed), w.staged.rowsOf(changed)})
 	}
 	if err != nil {
 		return err
@@ -328,6 +308,9 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 	w.layout, w.tops, w.lists = layoutBytes, topsBytes, lists
 	w.summary.Store(&next)
 	w.Touch()
+	w.staged.clear()
+	w.heads.keepOnly(lists)
+	w.heads.open()
 	return nil
 }
 
@@ -340,9 +323,9 @@ func (w *Writer) checkFolder() error {
 }
 
 // export stores the objects of the epoch that has just been indexed, on the archive's own disk.
-func (w *Writer) export(x *exporter, lists map[uint32]*List) error {
+func (w *Writer) export(x *exporter, k known) error {
 	b, next := w.run.Build(), *x
-	err := next.export(b, lists)
+	err := next.export(b, k)
 	if err == nil {
 		err = b.Flush()
 	}
@@ -358,6 +341,8 @@ func (w *Writer) export(x *exporter, lists map[uint32]*List) error {
 // Close ends the Writer. It deletes a volume that has no epoch. An error costs the next start only time.
 func (w *Writer) Close() error {
 	defer w.Touch()
+	w.staged.clear()
+	w.heads.drop()
 	flushed := w.Next() > w.first && w.library.Room() == nil && w.checkFolder() == nil && !w.Damaged() && w.flush()
 	w.patient.Store(false)
 	if w.Next() == w.first {
