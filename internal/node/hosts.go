@@ -125,7 +125,11 @@ func (h diskHost) Scarce() (*wire.Scarce, error)   { return h.n.reads.Scarce() }
 // logHost is the node as its log sees it.
 type logHost struct{ n *Node }
 
-func (h logHost) Logged(took time.Duration)      { h.n.parts.Logged(took) }
+func (h logHost) Logged(took time.Duration) {
+	h.n.parts.Logged(took)
+	h.n.delay.Wait(h.n.log.Waited())
+}
+
 func (h logHost) Stuck() bool                    { return h.n.room.Stuck() }
 func (h logHost) Notices() []byte                { return h.n.hearsay.ForLog() }
 func (h logHost) Trimming()                      { h.n.reads.KeepPastSoon() }
@@ -143,6 +147,8 @@ func (h loadHost) Paced() bool                      { return h.n.heat.Held() }
 func (h loadHost) KeepsTerms(s *shards.Shard) bool  { return h.n.terms.Keeps(s) }
 func (h loadHost) LacksTerms(s *shards.Shard) bool  { return h.n.terms.Lacks(s) }
 func (h loadHost) StartedAt() (time.Duration, bool) { return h.n.recovery.StartedAt() }
-func (h loadHost) Behind() bool                     { return h.n.queue.Behind() }
+func (h loadHost) Behind() bool                     { return h.n.delay.Behind() }
 func (h loadHost) SlowDisk() bool                   { return h.n.log.Slow() }
-func (h loadHost) BusyPercent() uint8               { return h.n.meter.Pace().BusyPercent }
+func (h loadHost) BusyPercent() uint8 {
+	return max(h.n.meter.Pace().BusyPercent, h.n.delay.Percent())
+}

@@ -52,6 +52,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		sh.LearnSplits(n.shards.StateOf)
 	}
 	n.schedule.Sealed(m)
+	n.delay.Sealed()
 	n.parts.Sealed(n.env.Now() - n.schedule.SealedAt())
 	n.commits.Lull(n.env.Now() + n.session.Interval()/10)
 	if m.Interim {

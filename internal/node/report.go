@@ -12,7 +12,7 @@ import (
 // reportPace follows a regular seal.
 func (n *Node) reportPace() {
 	pace := n.meter.EndEpoch()
-	pace.Behind, pace.LogWait, pace.Lagging = n.queue.Delay() > n.session.Interval()/2, n.commits.EndEpoch(), n.lags.Measure()
+	pace.Behind, pace.LogWait, pace.Lagging = n.delay.Usual() > n.session.Settings().MostDelay(), n.commits.EndEpoch(), n.lags.Measure()
 	n.session.Report().Pace = &pace
 }
 
@@ -41,6 +41,7 @@ func (n *Node) reportHealth() {
 	reads := n.heat.TakeEpoch()
 	r.Gaps = n.recovery.Gaps()
 	n.lags.Report()
+	r.Lags = append(r.Lags, wire.Lag{Shard: wire.WholeNode, For: n.delay.Usual()})
 	for _, s := range n.cache.Shards() {
 		r.Loads = append(r.Loads, wire.Load{Shard: s.Shard, Reads: reads[s.Shard]})
 	}

@@ -29,7 +29,7 @@ func (n *Node) tickPeers() {
 	n.sendToPeers()
 	n.peers.DraftPulses(wire.Pulse{
 		MaxShardBytes: n.config.MaxShardBytes,
-		BusyPercent:   n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Behind: n.queue.Behind(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
+		BusyPercent:   loadHost{n}.BusyPercent(), SlowDisk: n.log.Slow(), Behind: n.delay.Behind(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
 	}, n.room.Declines)
 	n.aids.AskInPulses()
 	n.room.TellPeers()
@@ -49,14 +49,15 @@ func (n *Node) review() {
 	n.session.Report().Complaints = nil
 	n.peers.Review()
 	n.reads.PeersAgree(n.peers.Agree())
+	n.delay.Wait(n.log.Waited())
 	n.queue.Review(n.peers.FewBehind(true))
 	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
-	if n.log.Slow() || n.queue.Late() || n.recovery.Starting() || !n.peers.AllWell() {
+	if n.log.Slow() || n.delay.Behind() || n.recovery.Starting() || !n.peers.AllWell() {
 		n.schedule.Hurry()
 	}
 	n.links.Review()
 	n.aids.Review()
-	n.config.Gate.Press(n.allowance.Pressed(n.env.Now()) || n.queue.Behind())
+	n.config.Gate.Press(n.allowance.Pressed(n.env.Now()) || n.delay.Behind())
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2
 	n.memory.Review(n.room.Review(), n.allowance)
 	n.appeals.Review()
@@ -92,6 +93,7 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.queue.Delay()
+	status.Delay = n.delay.Usual()
 	status.ReadsFailingFor, status.FoldersAside = n.disk.FailingFor(), n.disk.FoldersAside()
 	status.ShortOfMemory = n.memory.Short() || n.room.OutgrownBytes() > 0 || n.room.HoldFillsMemory()
 	if n.allowance.Full() {

@@ -33,7 +33,8 @@ type Status struct {
 	Strays        int // shards that it holds, and has no replica of
 	UnsealedBytes int64
 	ComputeDelay  time.Duration
-	WriteLimit    float64 // the writes a second that it takes while overloaded, or zero
+	Delay         time.Duration // how long it usually takes over the work for one seal
+	WriteLimit    float64       // the writes a second that it takes while overloaded, or zero
 	// ReadsFailingFor is for how long the disk has kept failing to read files of the store, or zero.
 	ReadsFailingFor time.Duration
 	FoldersAside    int // the times that the store has been set aside, of those that are still kept

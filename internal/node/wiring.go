@@ -32,6 +32,7 @@ import (
 
 // connect must follow the opening of the store and of the read path.
 func (n *Node) connect(checker *signing.Checker) {
+	n.delay = cores.NewDelay(n.env, &n.config.Settings)
 	n.connectStorage()
 	n.connectWrites(checker)
 	n.connectCores()
@@ -70,11 +71,11 @@ func (n *Node) connectStorage() {
 
 // connectWrites builds those that take a write as far as its batch, and that batch to the other holders.
 func (n *Node) connectWrites(checker *signing.Checker) {
-	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
+	n.signatures = intake.NewSignatures(n.delay.Timing(), n.session, n.shards, checker, n.reads.Newest, n.onChecked)
 	n.aids = aids.NewExchange(n.env, n.session, n.shards, n.peers, n.store, n.allowance, loadHost{n})
 	n.links = replication.New(replication.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Allowance: n.allowance, Room: n.room, Check: n.signatures.Add,
-		Promise: n.aids.Promise, Shed: n.recovery.ShedLargest, UnstoredBytes: n.commits.Bytes, SlowDisk: n.log.Slow, Behind: func() bool { return n.queue.Behind() }, ShortOfMemory: n.memory.Short,
+		Promise: n.aids.Promise, Shed: n.recovery.ShedLargest, UnstoredBytes: n.commits.Bytes, SlowDisk: n.log.Slow, Behind: n.delay.Behind, ShortOfMemory: n.memory.Short,
 		Patient: func() bool { return n.schedule.Patient() },
 	})
 	n.reshapes = reshape.New(reshape.Config{
@@ -86,7 +87,7 @@ func (n *Node) connectWrites(checker *signing.Checker) {
 		Reshapes: n.reshapes.Ready, Returning: func() bool { return n.intake.Returned() },
 	})
 	n.schedule = schedule.New(schedule.Config{
-		Env: n.env, Session: n.session, Shards: n.shards, Rounds: rounds, Parts: n.parts, Reshapes: n.reshapes, Followers: n.links,
+		Env: n.env, Session: n.session, Shards: n.shards, Rounds: rounds, Parts: n.parts, Reshapes: n.reshapes, Followers: n.links, Lasted: n.delay.Round,
 	})
 	n.intake = intake.New(intake.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: n.room, Schedule: n.schedule,
@@ -106,7 +107,7 @@ func (n *Node) connectCores() {
 		Store: n.store, Keys: n.config.Keys, Terms: n.termsBudget, Recovery: n.recovery, Speed: n.allowance.Speed,
 		Aids: n.aids, KeepsTerms: n.terms.Keeps, Computed: n.computed,
 	})
-	n.queue = cores.NewQueue(n.meter, n.shards, computer, n.session.Interval())
+	n.queue = cores.NewQueue(n.meter, n.shards, computer, n.delay)
 	n.readers = readable.New(n.env, n.shards, n.config.Keys.Manifest().Params.Shards(), n.reads, n.published)
 	n.heat = heat.New(heat.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Reads: n.reads, Crowded: n.config.Crowded, Busy: n.config.Busy,
@@ -117,7 +118,7 @@ func (n *Node) connectCores() {
 // connectReports builds those that only tell the sealers what the others see.
 func (n *Node) connectReports() {
 	n.complaints = complaints.New(complaints.Config{
-		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Start: loadHost{n}, Late: n.queue.Late, Delay: n.queue.Delay,
+		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Start: loadHost{n}, Late: n.delay.Behind, Delay: n.queue.Delay,
 	})
 	n.timeline = timeline.New(n.env, n.shards)
 	n.lags = lagging.NewMeter(n.env, n.session, n.shards, n.peers, n.recovery.PinTooLarge)

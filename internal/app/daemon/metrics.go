@@ -164,6 +164,7 @@ func nodeMetrics(s node.Status) []api.Metric {
 		{Name: "memory_short", Help: "1 while the node takes fewer writes, or none, for lack of memory.", Value: oneIf(s.ShortOfMemory)},
 		{Name: "unsealed_bytes", Help: "Writes that are held and not yet sealed.", Value: float64(s.UnsealedBytes)},
 		{Name: "compute_delay_seconds", Help: "How long batches wait for curve work.", Value: s.ComputeDelay.Seconds()},
+		{Name: "delay_seconds", Help: "How long the node usually takes over the work for one seal.", Value: s.Delay.Seconds()},
 		{Name: "write_limit", Help: "The writes a second that an overloaded node takes; 0 while it takes all.", Value: s.WriteLimit},
 		{Name: "sealed_writes_total", Help: "Writes acknowledged.", Counter: true, Value: float64(s.Sealed)},
 		{Name: "refused_writes_total", Help: "Writes refused before they reached a batch.", Counter: true, Value: float64(s.Refused)},

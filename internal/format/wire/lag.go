@@ -17,6 +17,13 @@ type Lag struct {
 	Unchecked, Attests bool
 }
 
+// WholeNode stands in Lag.Shard for the node itself. For is then its delay: how long it usually takes over the work for one seal.
+// Release 17d23150 sends no such Lag, and passes it on without looking at it.
+const WholeNode = ^uint32(0)
+
+// MostDelay returns the delay beyond which a node is behind. Writes have as long to be answered however often seals come.
+func (s *Settings) MostDelay() time.Duration { return max(s.SealGap(), longestWholeBeat) }
+
 // Walk implements codec.Walker.
 func (l *Lag) Walk(c *codec.C) {
 	codec.Uint(c, &l.Shard)

@@ -64,7 +64,7 @@ type Report struct {
 	Unready []uint32 // the shards it follows whose cut at Epoch it does not hold, or has not checked
 	Found   []uint32 // some shards on its disk that it is not listed for, and did not see released
 	Stalled []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
-	Lags    []Lag    // one for each of Unready
+	Lags    []Lag    // one for each of Unready, and one for the WholeNode
 	Loads   []Load   // the shards that it is a member of, or that were read
 	Gaps    []Gap    // of the shards that it holds
 }
@@ -262,7 +262,7 @@ type Pace struct {
 	MachinePercent uint8         // of those cores that was taken, by anyone; zero if not known
 	LogWait        time.Duration // the longest that anything waited to be durable, or for a store that holds writers up
 	StalledPercent uint8         // of the time in which its loop should have run and did not
-	Behind         bool          // at the seal, a batch had waited half a beat for a core
+	Behind         bool          // its usual delay is over Settings.MostDelay
 	Lagging        bool          // it has long been losing the sealed cuts of its shards, though its repairs make progress
 }
 

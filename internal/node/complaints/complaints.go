@@ -32,7 +32,7 @@ type Config struct {
 	Room    Room
 	Appeals Appeals
 	Start   Start
-	// Late reports whether the node's batches have lately waited too long for a core, and Delay returns how long they do now.
+	// Late reports whether the node has lately been behind, and Delay returns how long its batches now wait for a core.
 	Late  func() bool
 	Delay func() time.Duration
 }

@@ -1,6 +1,7 @@
 package cores
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/node/pace"
@@ -16,10 +17,6 @@ const (
 	JobWrites = 768
 	// maxYield is for how long spare work gives way to what a seal needs, outside a round.
 	maxYield = 1200 * time.Millisecond
-	// A node is late when a batch has waited for a core for one part in latePart of an epoch, and for lateEpochs afterwards.
-	latePart, lateEpochs = 2, 2
-	// It is behind from one part in behindPart, or when spare work has waited for a whole epoch, and for behindEpochs afterwards.
-	behindPart, behindEpochs = 4, 4
 )
 
 // Work is what a Queue has done, as one T for each shard. See pipeline.Computer.
@@ -47,16 +44,16 @@ const (
 
 // A Queue keeps one job under way for each core, so that under load the shards behind them gather into larger ones.
 type Queue[T any] struct {
-	env      *Meter
-	shards   *shards.Table
-	work     Work[T]
-	interval time.Duration
+	env    *Meter
+	shards *shards.Table
+	work   Work[T]
+	delay  *Delay
 
-	lateUntil, behindUntil time.Duration
-	excused                bool // no sender waits for its spare work
+	excused bool // no sender waits for its spare work
 
 	waiting [ForCommit + 1][]waitingShard // by need
 	running int                           // jobs
+	oldest  []time.Duration               // for each of those, since when its first shard has waited; replays aside
 
 	// Work that grows with a shard's size, and not with its writes, would keep a core from all the shards behind
 	// it. So it has a queue and jobs of its own, which share the cores with the others.
@@ -71,9 +68,9 @@ type waitingShard struct {
 	replay bool
 }
 
-// NewQueue returns an empty Queue, in a registry that seals once in each interval.
-func NewQueue[T any](meter *Meter, table *shards.Table, work Work[T], interval time.Duration) *Queue[T] {
-	return &Queue[T]{env: meter, shards: table, work: work, interval: interval}
+// NewQueue returns an empty Queue, whose waits count in delay.
+func NewQueue[T any](meter *Meter, table *shards.Table, work Work[T], delay *Delay) *Queue[T] {
+	return &Queue[T]{env: meter, shards: table, work: work, delay: delay}
 }
 
 // Add has the new batches of an idle shard computed. The shard is touched when that is over.
@@ -106,25 +103,17 @@ func (q *Queue[T]) DelayOf(need Need) time.Duration {
 
 // Review is called a few times an epoch. It is told whether the node would be one of few that are behind.
 func (q *Queue[T]) Review(ofFew bool) {
-	if q.DelayOf(ForSeal) > q.interval/latePart {
-		q.lateUntil = q.env.Now() + lateEpochs*q.interval
+	q.delay.Wait(q.Delay())
+	for _, since := range q.oldest {
+		q.delay.Wait(q.env.Now() - since)
 	}
-	if q.DelayOf(ForSeal) > q.interval/behindPart || q.DelayOf(Spare) > q.interval {
-		q.behindUntil = q.env.Now() + behindEpochs*q.interval
-	}
-	q.excused = ofFew && q.Behind()
+	q.excused = ofFew && q.delay.Behind()
 }
-
-// Behind reports whether the node has lately had more batches than it could compute.
-func (q *Queue[T]) Behind() bool { return q.env.Now() < q.behindUntil }
-
-// Late reports whether batches have lately waited too long for a core.
-func (q *Queue[T]) Late() bool { return q.env.Now() < q.lateUntil }
 
 // next takes the shard to compute next off its queue. Spare work
 // catches up early in an epoch, and waits in a round until it is overdue. On a node that alone is
 // behind it waits longer, so that the shards which the node leads stay in time until others have taken them.
-func (q *Queue[T]) next(phase pace.Phase) (s *shards.Shard) {
+func (q *Queue[T]) next(phase pace.Phase) (w waitingShard) {
 	yield := [...]time.Duration{pace.Opening: 0, pace.Midway: maxYield, pace.Closing: pace.MaxLag}[phase]
 	if q.excused {
 		yield = pace.HopelessLag
@@ -135,8 +124,8 @@ func (q *Queue[T]) next(phase pace.Phase) (s *shards.Shard) {
 	} else if len(needed) > 0 && (len(spare) == 0 || spare[0].since+yield > needed[0].since) {
 		need = ForSeal
 	}
-	s, q.waiting[need] = q.waiting[need][0].shard, q.waiting[need][1:]
-	return s
+	w, q.waiting[need] = q.waiting[need][0], q.waiting[need][1:]
+	return w
 }
 
 // Start gives each free core a job.
@@ -144,10 +133,10 @@ func (q *Queue[T]) Start(phase pace.Phase) {
 	for q.Waiting() && q.running < q.env.Cores() {
 		var j job[T]
 		for q.Waiting() && j.writes < JobWrites {
-			if s := q.next(phase); q.work.TakesLong(s) {
-				q.long = append(q.long, s)
-			} else {
-				q.plan(&j, s)
+			if w := q.next(phase); q.work.TakesLong(w.shard) {
+				q.long = append(q.long, w.shard)
+			} else if q.plan(&j, w.shard); !w.replay {
+				j.timed, j.waited = true, max(j.waited, q.env.Now()-w.since)
 			}
 		}
 		if j.writes > 0 {
@@ -167,6 +156,9 @@ type job[T any] struct {
 	shards []*shards.Shard
 	tasks  []T
 	writes int
+	// waited is the longest that one was in the queue. Timed is false if all are replays or take long.
+	waited time.Duration
+	timed  bool
 }
 
 // plan adds to j the work of a shard that has left its queue, or releases it if it has none.
@@ -188,8 +180,15 @@ func (q *Queue[T]) run(env machine.Env, running *int, j job[T]) {
 	if j.writes < briefWrites && q.lastTook < briefTime {
 		class = machine.Brief
 	}
+	if j.timed {
+		q.oldest = append(q.oldest, began-j.waited)
+	}
 	env.Go(class, func() { q.work.Compute(j.tasks) }, func() {
-		*running--
+		if *running--; j.timed {
+			i := slices.Index(q.oldest, began-j.waited)
+			q.delay.Wait(env.Now() - q.oldest[i])
+			q.oldest = slices.Delete(q.oldest, i, i+1)
+		}
 		q.lastTook = env.Now() - began
 		for i, s := range j.shards {
 			q.release(s)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/nodetest"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/shards"
@@ -28,7 +29,7 @@ func (*rig) Finish(uint32, bool)                  {}
 // newRig queues one shard for each need, numbered from 1, a millisecond apart.
 func newRig(t *testing.T, writes int, needs ...Need) *rig {
 	r := &rig{Node: nodetest.New(t), writes: writes}
-	r.queue = NewQueue(NewMeter(r.Env, nil, nil), r.Shards, r, nodetest.Interval)
+	r.queue = NewQueue(NewMeter(r.Env, nil, nil), r.Shards, r, NewDelay(r.Env, &wire.Settings{EpochInterval: nodetest.Interval}))
 	for i, need := range needs {
 		r.queue.Add(r.Serve(nodetest.State(uint32(i+1), 2)), need)
 		r.Time += time.Millisecond
@@ -74,8 +75,8 @@ func TestOnlyANodeThatAloneIsBehindPutsOverdueSpareWorkOff(t *testing.T) {
 		r.queue.Add(r.Serve(nodetest.State(2, 2)), ForSeal)
 		r.queue.Review(ofFew)
 		r.queue.Start(pace.Closing)
-		if r.Run(); !r.queue.Behind() || r.jobs[0][0] != first {
-			t.Errorf("one of few: %v; behind: %v; the jobs are %v, want shard %d first", ofFew, r.queue.Behind(), r.jobs, first)
+		if r.Run(); !r.queue.delay.Behind() || r.jobs[0][0] != first {
+			t.Errorf("one of few: %v; behind: %v; the jobs are %v, want shard %d first", ofFew, r.queue.delay.Behind(), r.jobs, first)
 		}
 	}
 }

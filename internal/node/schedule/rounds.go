@@ -58,6 +58,9 @@ func (sc *Schedule) Due() time.Duration {
 // Tick has the next pass close the shards whose time has come.
 func (sc *Schedule) Tick() {
 	before := sc.rounds.Phase()
+	if sc.rounds.Taking() && sc.lasted != nil {
+		sc.lasted(sc.env.Now() - sc.roundAt)
+	}
 	sc.rounds.Take(sc.env.Now(), sc.closeSoon)
 	if phase := sc.rounds.Phase(); phase != before {
 		sc.enter(phase)
@@ -67,6 +70,7 @@ func (sc *Schedule) Tick() {
 // enter has the parts, splits and merges take their steps for a phase.
 func (sc *Schedule) enter(phase pace.Phase) {
 	if phase == pace.Closing {
+		sc.roundAt = sc.env.Now()
 		sc.parts.ReportBacklog()
 	}
 	sc.reshaping = false

@@ -51,6 +51,8 @@ type Config struct {
 	Parts     Parts
 	Reshapes  Reshapes
 	Followers Followers
+	// Lasted, unless nil, is told how long each round has taken so far.
+	Lasted func(time.Duration)
 }
 
 // A Schedule has a node's place in the epoch, and each shard's place in the rounds.
@@ -63,8 +65,10 @@ type Schedule struct {
 	reshapes  Reshapes
 	followers Followers
 	feed      func(*shards.Shard, *replica.Batch) // that of the followers, bound once
+	lasted    func(time.Duration)
 
-	reshaping            bool // a shard is to split or merge
+	roundAt              time.Duration // when the last began
+	reshaping            bool          // a shard is to split or merge
 	sealedAt             time.Duration
 	rhythm               rhythm
 	rescue               rescue
@@ -91,7 +95,7 @@ var placeOf = shards.NewLocal[place]()
 func New(c Config) *Schedule {
 	return &Schedule{
 		env: c.Env, session: c.Session, shards: c.Shards, rounds: c.Rounds,
-		parts: c.Parts, reshapes: c.Reshapes, followers: c.Followers, feed: c.Followers.Feed,
+		parts: c.Parts, reshapes: c.Reshapes, followers: c.Followers, feed: c.Followers.Feed, lasted: c.Lasted,
 	}
 }
 

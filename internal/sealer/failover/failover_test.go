@@ -135,7 +135,7 @@ func TestOnlyTheMoveOfThePrimarysOwnReplicaForcesAHandBack(t *testing.T) {
 		s.Epoch++
 		s.tracker.NoteOutgoing(map[uint32]wire.Peer{0: outgoing})
 		s.tracker.Hear(s.Node(1).CurrentBoot(), &wire.Report{
-			Boot: s.Node(1).Boot, HasHealth: true, Epoch: s.Epoch, Loads: []wire.Load{{Shard: 0}}, Pace: &wire.Pace{Behind: true},
+			Boot: s.Node(1).Boot, HasHealth: true, Epoch: s.Epoch, Loads: []wire.Load{{Shard: 0}}, Lags: []wire.Lag{{Shard: wire.WholeNode, For: 2 * time.Second}},
 		})
 		if got := s.HandBacks(new(ledger.Seal), nil, 10, s.now); len(got) > 0 != (outgoing != 0) {
 			t.Errorf("with %v outgoing, a member that is behind gets %+v", outgoing, got)

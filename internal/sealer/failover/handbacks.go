@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/failover/rule"
+	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
@@ -35,17 +36,28 @@ type handback struct {
 type Attester func(cut *ledger.Cut, node wire.Peer) (ledger.NodeBoot, bool)
 
 // HandBacks returns up to most changes of primary to go with a seal. It takes a cut out of the seal if that keeps
-// a primary which must go ahead of the member that is to replace it.
+// a primary which must go ahead of the member that is to replace it. The seal has the planner's changes already.
 func (a *Arbiter) HandBacks(seal *ledger.Seal, attester Attester, most int, now time.Duration) (handbacks []ledger.Change) {
 	a.review(now)
-	for _, shard := range a.state.Shards {
-		switch {
+	preferring := map[uint32]wire.Peer{}
+	for _, c := range seal.Changes {
+		if c.Kind == ledger.Prefer {
+			preferring[c.Shard] = c.Node
+		}
+	}
+	for number, shard := range a.state.Shards {
+		switch next := preferring[uint32(number)]; {
 		case shard == nil || len(handbacks) >= most:
+		case next != 0:
+			// It would rather have a beat to make its terms, but writes are late meanwhile.
+			if shard.Primary != 0 && a.rescues(shard, next) && a.mayTakeOver(shard, next) {
+				handbacks = a.handBack(handbacks, shard, next, seal, attester, now)
+			}
 		case a.state.IsFaulty(shard.Members[0]):
 			handbacks = a.preferAnother(handbacks, shard)
 		case shard.Primary == 0 || shard.Primary == shard.Members[0] && a.unfitness(shard, shard.Primary) == 0:
 		case a.mayTakeOver(shard, shard.Members[0]):
-			handbacks = a.handBack(handbacks, shard, seal, attester, now)
+			handbacks = a.handBack(handbacks, shard, shard.Members[0], seal, attester, now)
 		case a.unfitness(shard, shard.Primary) > 0:
 			// The preferred member would relieve it, but is down or unfit itself.
 			if i := slices.IndexFunc(shard.Members, func(p wire.Peer) bool { return a.mayTakeOver(shard, p) }); i >= 0 {
@@ -70,10 +82,14 @@ func (a *Arbiter) mustGo(shard *ledger.Shard) bool {
 		len(shard.Learners) > 0 && a.health.Outgoing(shard.Shard) == shard.Primary
 }
 
+// rescues reports whether a shard's primary is behind, and p far from it.
+func (a *Arbiter) rescues(shard *ledger.Shard, p wire.Peer) bool {
+	return a.health.Delay(shard.Primary) > health.Behind && a.health.Delay(p) <= health.Slow
+}
+
 // awaitsChecks reports whether the preferred member is too early in its start to lead a shard. Readers ask the primary first,
 // so it is not to be one that cannot prove yet, unless neither can. And their work would delay its other checks.
-func (a *Arbiter) awaitsChecks(shard *ledger.Shard) bool {
-	preferred := shard.Members[0]
+func (a *Arbiter) awaitsChecks(shard *ledger.Shard, preferred wire.Peer) bool {
 	return a.health.Lag(preferred, shard.Shard).Unchecked && !a.health.Lag(shard.Primary, shard.Shard).Unchecked ||
 		a.health.Starting(preferred) && !a.health.Starting(shard.Primary)
 }
@@ -91,8 +107,8 @@ func (a *Arbiter) preferAnother(changes []ledger.Change, shard *ledger.Shard) []
 
 // handBack appends the change that makes the preferred member primary, if that
 // member holds the cut that seal leaves the shard at.
-func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *ledger.Seal, attester Attester, now time.Duration) []ledger.Change {
-	state, preferred, last := a.state, shard.Members[0], a.handbacks[shard.Shard]
+func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, preferred wire.Peer, seal *ledger.Seal, attester Attester, now time.Duration) []ledger.Change {
+	state, last := a.state, a.handbacks[shard.Shard]
 	// The gap speaks against one member alone, and even that one is better than an unfit primary.
 	if last.to != preferred || a.unfitness(shard, shard.Primary) > 0 {
 		last.gap = min(last.gap, minHandbackGap)
@@ -100,7 +116,7 @@ func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *l
 	if state.BeatsSince(last.epoch) < last.gap {
 		return changes
 	}
-	if a.awaitsChecks(shard) && !a.mustGo(shard) {
+	if a.awaitsChecks(shard, preferred) && !a.mustGo(shard) {
 		return changes
 	}
 	nodeBoot, holds := a.health.Holds(state, shard.Shard, preferred)
@@ -120,7 +136,7 @@ func (a *Arbiter) handBack(changes []ledger.Change, shard *ledger.Shard, seal *l
 	}
 	h := rule.HandBack{
 		Shard: shard.Shard, Epoch: state.Epoch, To: preferred, Holds: len(state.Node(preferred).Holds),
-		Behind: a.health.Behind(preferred), Pressing: a.mustGo(shard),
+		Delay: a.health.Delay(preferred), Pressing: a.mustGo(shard) || a.rescues(shard, preferred),
 	}
 	if !holds || !a.rule.AllowHandBack(h, now) {
 		return changes

@@ -53,6 +53,7 @@ type node struct {
 	stuck   bool
 	cores   int
 	paces   paces
+	delay   time.Duration
 	unready []uint32   // ascending
 	stalled []uint32   // ascending
 	lags    []wire.Lag // by ascending shard
@@ -69,6 +70,8 @@ type node struct {
 type Tracker struct {
 	now     func() time.Duration
 	silence time.Duration
+	// mostDelay is the Settings'.
+	mostDelay time.Duration
 
 	probing atomic.Bool // see ExpectProbes
 
@@ -82,7 +85,7 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that has heard nothing.
 func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker {
-	return &Tracker{now: now, silence: Silence(epochInterval), pinnedBy: map[uint64]uint64{}}
+	return &Tracker{now: now, silence: Silence(epochInterval), mostDelay: (&wire.Settings{EpochInterval: epochInterval}).MostDelay(), pinnedBy: map[uint64]uint64{}}
 }
 
 // record returns the place of what p has said. The caller holds mu.
@@ -131,6 +134,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		n.room, n.memory = r.Room, r.MemoryRoom
 		n.cores, n.stalled, n.found = int(r.Cores), slices.Sorted(slices.Values(r.Stalled)), r.Found
 		n.lags = slices.SortedStableFunc(slices.Values(r.Lags), func(a, b wire.Lag) int { return cmp.Compare(a.Shard, b.Shard) })
+		n.delay = t.delayOf(&n)
 		n.unready = slices.Sorted(slices.Values(r.Unready))
 		n.gaps = slices.SortedStableFunc(slices.Values(r.Gaps), func(a, b wire.Gap) int { return cmp.Compare(a.Shard, b.Shard) })
 	}
@@ -195,10 +199,7 @@ func (t *Tracker) Known(s *ledger.State, p wire.Peer) bool {
 func (t *Tracker) SlowDisk(p wire.Peer) bool { return t.now() < t.last(p).slowUntil }
 
 // Strained reports whether p has lately been late with its own work, for its disk or its cores.
-func (t *Tracker) Strained(p wire.Peer) bool { return t.SlowDisk(p) || t.Behind(p) }
-
-// Behind reports whether p last said that its batches wait long for a core.
-func (t *Tracker) Behind(p wire.Peer) bool { return t.last(p).paces[0].Behind }
+func (t *Tracker) Strained(p wire.Peer) bool { return t.SlowDisk(p) || t.Delay(p) > Behind }
 
 // Stalled reports whether p last said that its copy of the shard makes no progress.
 // For a member that holds the shard, that is the copy of a pin which outgrows its memory.

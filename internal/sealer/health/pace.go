@@ -11,16 +11,15 @@ import (
 // This file compares the nodes' paces. A node is slow only beside the others: when
 // all are busy, or share one disk, moving shards among them would help nobody.
 
+// Delays are given as shares of wire.Settings.MostDelay. From Slow on a node's batches begin to miss
+// their seals. One that is Behind needs more time than there is.
+const Slow, Behind = 0.65, 1
+
 const (
 	// LeadCost is the work of leading a shard, reads included, when holding it is 1.
 	LeadCost = 2.4
-	// A processor is slow if it is busy for over minBusyPercent of the time, and
-	// for over busyFactor times as long as the median one.
-	minBusyPercent = 65
-	busyFactor     = 1.25
-	// Near the peak all are busy, and a slow one shows only by falling behind. That counts if at most one node
-	// in behindPart has. Of more, it counts for as many as the others can relieve before they are busy for fullPercent.
-	behindPart, fullPercent = 8, 85
+	// A node is slow only with over delayFactor times the median delay.
+	delayFactor = 1.25
 	// A disk is slow if its wait passes wire.SlowLogWait, and waitFactor times the median.
 	waitFactor = 4
 	// Below minComparedPercent a node's time goes mostly to fixed costs, and says little of its speed.
@@ -46,6 +45,22 @@ func (p *paces) usual() wire.Pace {
 	}
 }
 
+// delayOf returns the delay in a node's last report. A node of release 17d23150 sends none, but
+// its rounds take about as long as its cores are busy.
+func (t *Tracker) delayOf(n *node) time.Duration {
+	if last := len(n.lags) - 1; last >= 0 && n.lags[last].Shard == wire.WholeNode {
+		return n.lags[last].For
+	}
+	pace := n.paces.usual()
+	if pace.Behind {
+		return t.mostDelay * 3 / 2
+	}
+	return t.mostDelay * time.Duration(pace.BusyPercent) / 100
+}
+
+// Delay returns how long p usually takes over the work for one seal.
+func (t *Tracker) Delay(p wire.Peer) float64 { return float64(t.last(p).delay) / float64(t.mostDelay) }
+
 // median returns the middle value, or the lower of two. It reorders values.
 func median[T uint8 | time.Duration | float64](values []T) (middle T) {
 	if slices.Sort(values); len(values) > 0 {
@@ -55,13 +70,12 @@ func median[T uint8 | time.Duration | float64](values []T) (middle T) {
 }
 
 // Nodes returns the pace of each node that is up, and is a member of some shard or has closed
-// ports, by ascending number. It also returns the median of the members' BusyPercents.
-func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy uint8) {
-	work, leads := make([]float64, len(s.Nodes)), make([]float64, len(s.Nodes))
+// ports, by ascending number. It also returns the median of the members' delays.
+func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianDelay float64) {
+	work := make([]float64, len(s.Nodes))
 	for _, shard := range s.Shards {
 		if shard != nil {
 			work[shard.Primary.Number()] += LeadCost
-			leads[shard.Primary.Number()]++
 			for _, p := range shard.Members {
 				work[p.Number()]++
 			}
@@ -70,8 +84,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	helping := t.helpers(s)
 	var busy []uint8
 	var waits []time.Duration
-	var costs []float64
-	behind, roomPercent := 0, 0.0
+	var costs, delays []float64
 	for i, record := range s.Nodes {
 		if record == nil {
 			continue
@@ -82,39 +95,31 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 			if work[i] == 0 {
 				continue
 			}
-			if pace.Behind {
-				behind++
-			} else {
-				roomPercent += max(0, fullPercent-float64(pace.BusyPercent))
-			}
+			delays = append(delays, t.Delay(record.ID))
 			busy, waits, costs = append(busy, pace.BusyPercent), append(waits, pace.LogWait), append(costs, float64(pace.BusyPercent)/work[i])
 		}
 	}
-	medianBusy = median(busy)
-	medianWait, medianCost := median(waits), median(costs)
+	medianDelay = median(delays)
+	medianBusy, medianWait, medianCost := median(busy), median(waits), median(costs)
 	t.mu.Lock()
 	obstacles := t.obstacles
 	t.mu.Unlock()
 	for i := range nodes {
 		n := &nodes[i]
 		n.Obstacle = obstacles[n.Node]
-		if n.Behind && behind*behindPart > len(busy) {
-			needPercent := leads[n.Node.Number()] * LeadCost * medianCost
-			if n.Behind = needPercent < roomPercent; n.Behind {
-				roomPercent -= needPercent
-			}
-		}
-		n.SlowProcessor = n.Behind || n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
+		delay := t.Delay(n.Node)
+		n.SlowProcessor = delay > max(Slow, delayFactor*medianDelay) && (delay > Behind || !helping[n.Node.Number()])
+		n.Behind = n.SlowProcessor && delay > Behind
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
 		if medianBusy >= minComparedPercent && work[n.Node.Number()] > 0 {
 			n.CostPercent = uint32(100 * float64(n.BusyPercent) / work[n.Node.Number()] / medianCost)
 		}
 	}
-	return nodes, medianBusy
+	return nodes, medianDelay
 }
 
-// helpers says, by number, which nodes send copies to a peer that recovers, or lead many of its shards. That passes soon,
-// so being busy does not make them slow. Being behind does, since writes are late meanwhile. A peer that only has checks to make is no such
+// helpers says, by number, which nodes recover, send copies to a peer that does, or lead many of its shards. That passes soon,
+// so a long delay does not make them slow. Being behind does, since writes are late meanwhile. A peer that only has checks to make is no such
 // load. After a power cut nearly every node has one, and the slow would keep their shards until the last check had ended.
 func (t *Tracker) helpers(s *ledger.State) []bool {
 	recovering, copying, helping := make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))
@@ -140,7 +145,7 @@ func (t *Tracker) helpers(s *ledger.State) []bool {
 		}
 	}
 	for i := range helping {
-		helping[i] = helping[i] || borrowed[i]*borrowedPart > leads[i]
+		helping[i] = helping[i] || recovering[i] || borrowed[i]*borrowedPart > leads[i]
 	}
 	return helping
 }

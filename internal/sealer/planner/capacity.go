@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,33 +10,29 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
-// This file takes work from the nodes that are measured to be slow. Each is counted
-// as leading more than it does, and later as holding more, and the usual evening out
-// does the rest. See journal/capacity.md.
+// This file takes work from the nodes whose delay is long. Each gets a quota of primaries, and later counts
+// as holding more replicas than it does. See journal/one-delay.md and journal/capacity.md.
 
 const (
-	// maxHandicap takes every primary from one of six nodes or more. A slow disk, or a node that is behind, gets
-	// diskHandicap, which does so from one of three.
-	maxHandicap, diskHandicap = 1.5, 2
-	// A slow processor is relieved until it is busy for reliefPercent of the time, or as the median
-	// one is. That leaves room for its first reports to have been too low. The others take on at most
-	// maxGain of an even share, and only while they are busy for up to easyPercent.
-	reliefPercent, easyPercent = 50, 55
-	maxGain                    = 0.25
-	// Up to restingPercent they take on restingGain.
-	restingPercent, restingGain = 35, 0.5
-	// Up to idlePercent a node has time to spare, however it compares.
-	idlePercent = 45
-	// A handicap is raised at most every reactionEpochs, the time until primaries have
-	// moved and the node's reports show it. A node that has gained some gets as long.
-	reactionEpochs = 5
-	// Large shards take long to hand over, and make their new primaries slow in turn. So a node is
-	// first watched for one plan for each doubtBytes that a core leads, up to maxDoubtPlans.
+	// A node leads at most mostLeads times the mean for the sake of slow ones, since its memory is for the pages that it leads.
+	// Unless they are behind or its own delay is at most restingDelay, it stops at usualLeads.
+	mostLeads, usualLeads, restingDelay = 1.5, 1.25, 0.35
+	// If so many are behind or away that the others must lead more, each may pass its share by evenSlack.
+	evenSlack = 1.1
+	// A slow node is relieved until its delay is aimedDelay, or the median. Up to easyDelay it has time to spare, however it compares.
+	aimedDelay, easyDelay = 0.5, 0.45
+	// Others take its shards until their own delay would be fullDelay, or fullestDelay if it is behind.
+	fullDelay, fullestDelay = 0.6, 0.85
+	// A node may be behind for a reason of its own. So up to one in behindPart are relieved by any that is not.
+	behindPart = 8
+	// It takes reactionEpochs until primaries have moved and the reports show it.
+	reactionEpochs = 2
+	// A node that is not behind is first watched for one plan for each doubtBytes that a core leads, up to maxDoubtPlans.
+	// Large shards start cold on their new primaries.
 	doubtBytes, maxDoubtPlans = 512 << 20, 5
-	// A node that keeps up with the others loses a handicap of 1 in forgiveTime. A
-	// slow disk looks well once it is spared, so it gets diskProbation first, as does a node that was behind.
-	forgiveTime   = time.Minute
-	diskProbation = time.Minute
+	// While a node has time to spare, its quota grows by a mean node's primaries in forgiveTime, and up to three times as fast while it rests.
+	// If it was behind, that begins after a probation. A slow disk or link looks well once it is spared, so it gets longProbation.
+	forgiveTime, probation, longProbation = 40 * time.Second, 20 * time.Second, 90 * time.Second
 	// A node that leads nothing, and is still slow after lastingSlowness, gives up
 	// burdenStep of a mean node's replicas, and as much again each time.
 	// One that is still behind holds its primaries' senders up, and begins after lastingLag.
@@ -46,53 +43,82 @@ const (
 	laggingPart = 4
 	// Copies are dear, so it takes burdenTime to lose a burden of 1.
 	burdenTime = time.Hour
-	// A node makes the terms of at most reliefSlots slots a core in one epoch, for
-	// the shards that it takes from slow nodes.
-	reliefSlots = 4096
+	// A node takes shards of at most reliefSlots slots a core from slow nodes in one epoch, since it may have their terms to make.
+	reliefSlots = 4 * 4096
 )
 
 // A pace is what the Planner remembers of a node's speed.
 type pace struct {
-	// handicap is how many mean nodes' primaries it is counted as leading beside its
-	// own, and burden the same for replicas.
-	handicap, burden     float64
-	busyPercent          uint8
+	// handicap is how many mean nodes' primaries its quota is short of mostLeads. It counts as holding burden mean nodes' replicas more.
+	handicap, burden float64
+	// carried is the host's at this plan, and measured at the last, which is all that its delay can show.
+	carried, measured    float64
+	pressed              bool // it is behind, or has a slow disk
 	unreachable, lagging bool
 	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
-	forgiveFrom          uint64 // the end of a slow disk's probation
-	backups              int    // that could take its shards when that began
+	forgiveFrom          uint64 // the end of its probation
 	slowEpochs           uint64 // in which it was slow with nothing left to lead
 	suspicion            uint64 // see lastingly
 	lagEpochs            uint64 // in which it was behind even so, during this probation
 }
 
-// weighPaces updates the handicaps and burdens, and adds them to the hosts.
+func (r *round) meanLeads() float64 { return r.meanWeight / placement.Replicas }
+
+// quota returns the weight of the shards that h may lead, if it has a handicap.
+func (r *round) quota(h *host) float64 {
+	return (mostLeads - r.paces[h.ID.Number()].handicap) * r.meanLeads()
+}
+
+// passesQuota reports whether h would lead too much with so much more.
+func (r *round) passesQuota(h *host, more float64) bool {
+	return r.paces[h.ID.Number()].handicap > 0 && h.carried+more > r.quota(h)+r.meanLeads()/1e6
+}
+
+// carrier returns the node that leads s, or is about to.
+func (r *round) carrier(s *shard) *host {
+	if first := r.host(s.Members[0]); s.Primary == 0 || s.Primary == first.ID || first.up && r.health.Serves(first.ID, s.Shard.Shard) && !r.health.Starting(first.ID) {
+		return first
+	}
+	return r.host(s.Primary)
+}
+
+// weighPaces updates the handicaps and burdens.
 func (r *round) weighPaces() {
 	r.paces = append(r.paces, make([]pace, len(r.hosts)-len(r.paces))...)
-	nodes, medianBusy := r.health.Nodes(r.state)
-	meanLeads := r.meanWeight / placement.Replicas
+	for _, s := range r.shards {
+		r.carrier(s).carried += s.weight
+	}
+	var nodes []wire.NodeStatus
+	nodes, r.medianDelay = r.health.Nodes(r.state)
+	meanLeads := r.meanLeads()
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
-		h.taken = float64(n.MachinePercent) / 100
+		h.delay, h.taken = r.health.Delay(n.Node), float64(n.MachinePercent)/100
 		// Readers would take whatever time a surging node's primaries left, and more caches are on their way.
-		if !r.lastingly(h, n.SlowProcessor && !h.surging) {
-			n.SlowProcessor, n.Behind = false, false
+		n.Behind = n.Behind && !h.surging
+		n.SlowProcessor = r.lastingly(h, n.SlowProcessor && !h.surging) || n.Behind
+		p.pressed, p.unreachable, p.lagging = n.Behind || n.SlowDisk, n.Unreachable, n.Lagging
+		if r.earlier == 0 {
+			p.carried = h.carried
 		}
-		switch p.busyPercent, p.unreachable, p.lagging = n.BusyPercent, n.Unreachable, n.Lagging; {
+		p.measured, p.carried = p.carried, h.carried
+		r.behind += oneIf(h.delay > health.Behind)
+		switch {
 		case n.Unreachable:
-			p.handicap = maxHandicap
-		case n.SlowDisk || n.Behind:
+			p.handicap = mostLeads
+		case n.SlowDisk:
 			r.spare(h)
+		case n.Behind:
+			p.handicap, p.forgiveFrom = mostLeads, max(p.forgiveFrom, r.beat+r.epochsIn(probation))
 		case n.SlowProcessor && (p.changedAt == 0 || r.state.BeatsSince(p.changedAt) >= reactionEpochs):
 			// So much of its work is to go that it has time to spare.
-			excess := (1 - float64(max(medianBusy, reliefPercent))/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
-			wanted := h.leads - excess/health.LeadCost
-			// Evening out compares it with the nodes that take its shards, as they will be afterwards.
-			gain := min((h.leads-wanted)/meanLeads/float64(r.backupsOf(h)), maxGain)
-			p.handicap, p.changedAt = max(p.handicap, min(1+tolerance+gain-wanted/meanLeads, maxHandicap)), r.state.Epoch
-		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && r.beat >= p.forgiveFrom:
-			p.handicap = max(0, p.handicap-r.interval.Seconds()/forgiveTime.Seconds())
-			p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
+			excess := (1 - max(r.medianDelay, aimedDelay)/h.delay) * (h.weight + health.LeadCost*h.carried)
+			p.handicap, p.changedAt = max(p.handicap, mostLeads-max(0, h.carried-excess/health.LeadCost)/meanLeads), r.state.Epoch
+		case !n.SlowProcessor && !n.Lagging && h.delay <= max(r.medianDelay, easyDelay):
+			if p.handicap = max(0, min(p.handicap, mostLeads-h.carried/meanLeads)); r.beat >= p.forgiveFrom {
+				p.handicap = max(0, p.handicap-max(1, 3*(1-h.delay/restingDelay))*r.interval.Seconds()/forgiveTime.Seconds())
+				p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
+			}
 		}
 		if slow := n.SlowDisk || n.SlowProcessor; slow && h.leads < meanLeads*tolerance {
 			p.slowEpochs++
@@ -110,8 +136,7 @@ func (r *round) weighPaces() {
 		}
 	}
 	for i, p := range r.paces {
-		h := &r.hosts[i]
-		h.leads, h.weight = h.leads+p.handicap*meanLeads, h.weight+p.burden*r.meanWeight
+		r.hosts[i].weight += p.burden * r.meanWeight
 	}
 }
 
@@ -127,73 +152,66 @@ func (r *round) lastingly(h *host, slow bool) bool {
 	return slow && p.suspicion > doubt
 }
 
-// spare has h give up all its primaries, for a probation.
+// spare has h give up all its primaries, for a long probation.
 func (r *round) spare(h *host) {
 	p := &r.paces[h.ID.Number()]
-	if r.beat >= p.forgiveFrom {
-		p.backups = r.backupsOf(h)
-	}
-	p.handicap, p.forgiveFrom = diskHandicap, r.beat+r.epochsIn(diskProbation)
+	p.handicap, p.forgiveFrom = mostLeads, r.beat+r.epochsIn(longProbation)
 }
 
-// backupsOf returns how many nodes back up the shards that h is to lead, or 1 if none does.
-func (r *round) backupsOf(h *host) int {
-	backups := map[wire.Peer]bool{}
-	for _, number := range h.Holds {
-		if members := r.numbered[number].Members; members[0] == h.ID {
-			for _, p := range members[1:] {
-				backups[p] = true
+// delayWith returns the delay that h is expected to have with what it has just been given, and so much more.
+func (r *round) delayWith(h *host, more float64) float64 {
+	p := &r.paces[h.ID.Number()]
+	return h.delay + max(h.delay, r.medianDelay)*max(0, h.carried+more-min(p.carried, p.measured))/r.meanLeads()
+}
+
+// mayRelieve reports whether to may take s from a host that is past its quota. A new primary has terms to make and
+// pages to read, so one that is nearly as slow would only be the next in trouble. So would one that leads much,
+// however pressed the other is, unless it is one of so few that they must.
+func (r *round) mayRelieve(s *shard, from, to *host) bool {
+	giver, taker, delay := &r.paces[from.ID.Number()], &r.paces[to.ID.Number()], r.delayWith(to, s.weight)
+	switch {
+	case giver.unreachable || taker.unreachable:
+		return !taker.unreachable // Without clients a shard takes no writes, so any load elsewhere is better.
+	case r.passesQuota(to, s.weight) || to.delay > health.Behind:
+		return false
+	case giver.pressed || giver.lagging:
+		even := r.meanLeads() * float64(r.wanted) / float64(max(1, len(r.lightest)-r.behind))
+		return (delay <= fullestDelay || r.behind <= max(1, len(r.lightest)/behindPart)) && to.carried <= max(evenSlack*even, mostLeads*r.meanLeads()-s.weight)
+	case to.delay <= restingDelay:
+		return delay <= fullDelay && to.carried+s.weight <= mostLeads*r.meanLeads()
+	}
+	return delay <= fullDelay && to.carried+s.weight <= usualLeads*r.meanLeads()
+}
+
+// relieveSlowNodes takes primaries from the nodes that are past their quotas, the slowest first. It moves far more in one epoch
+// than spreadPrimaries, and does not wait for shards to be whole or for their copies to end: a fault is when nodes most need it.
+func (r *round) relieveSlowNodes() {
+	var slow []*host
+	for i := range r.hosts {
+		if h := &r.hosts[i]; h.Node != nil && r.passesQuota(h, 0) {
+			slow = append(slow, h)
+		}
+	}
+	slices.SortStableFunc(slow, func(a, b *host) int { return cmp.Compare(b.delay, a.delay) })
+	taken := map[*host]uint64{}
+	for _, from := range slow {
+		for number := range inTurn(r, from.Holds) {
+			s := &r.numbered[number]
+			if r.full() || !r.passesQuota(from, 0) {
+				break
+			} else if s.changing || r.carrier(s) != from {
+				continue
+			}
+			to := r.leastLeading(s.Members[1:], func(h *host) bool {
+				return h != from && h.usable && s.successors[h.ID] == 0 && r.health.Serves(h.ID, number) &&
+					taken[h] < reliefSlots*uint64(max(1, h.cores)) && r.mayRelieve(s, from, h)
+			})
+			if to != nil {
+				taken[to] += s.slots
+				r.prefer(s, to)
 			}
 		}
 	}
-	return max(1, len(backups))
-}
-
-// mayRelieve reports whether to may take s from a host that has a handicap. A new primary has terms to make and
-// pages to read, so one that is nearly as busy would only be the next in trouble. So would one that leads much,
-// however pressed the other is, unless it is one of so few that they must.
-func (r *round) mayRelieve(s *shard, to *host) bool {
-	from, p := &r.paces[s.Members[0].Number()], &r.paces[to.ID.Number()]
-	meanLeads := r.meanWeight / placement.Replicas
-	switch {
-	case from.handicap == 0:
-		return true
-	case r.beat < from.forgiveFrom:
-		return to.leads <= meanLeads*(1+max(maxGain, 2/float64(from.backups)))
-	case p.busyPercent <= restingPercent:
-		return to.leads+s.weight <= meanLeads*(1+restingGain)
-	}
-	return p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
-}
-
-// relieveSlowNodes is spreadPrimaries for the nodes with a handicap. It moves far more in one epoch, and
-// does not wait for shards to be whole or for their copies to end: a fault is when nodes most need it.
-func (r *round) relieveSlowNodes() {
-	taken := map[*host]uint64{}
-	for s := range inTurn(r, r.shards) {
-		borrowed := r.borrowedBySpared(s)
-		if r.paces[s.Members[0].Number()].handicap == 0 && !borrowed || s.changing {
-			continue
-		}
-		if r.full() {
-			return
-		}
-		to := r.leastLeading(s.Members[1:], func(h *host) bool {
-			return h.usable && s.successors[h.ID] == 0 && r.health.Serves(h.ID, s.Shard.Shard) && (r.paces[s.Members[0].Number()].unreachable || !r.health.Behind(h.ID))
-		})
-		if to == nil || taken[to] >= reliefSlots*uint64(max(1, to.cores)) {
-			continue
-		}
-		if borrowed && to.ID != s.Primary && to.leads <= r.meanWeight/placement.Replicas*(1+restingGain) || r.evensLeads(s, to) {
-			taken[to] += s.slots
-			r.prefer(s, to)
-		}
-	}
-}
-
-// borrowedBySpared reports whether a node that is to lead nothing leads s, in place of a preferred member that is down.
-func (r *round) borrowedBySpared(s *shard) bool {
-	return s.Primary != 0 && !r.host(s.Members[0]).up && s.Primary != s.Members[0] && r.beat < r.paces[s.Primary.Number()].forgiveFrom
 }
 
 // relieveLaggards moves the replicas that a lagging node has lost to other nodes. Its burden rises by as much,

@@ -400,12 +400,12 @@ func TestLargeShardsLeaveOnlyANodeThatStaysSlow(t *testing.T) {
 		w, _ := surgeWorld(t, 0)
 		w.pace = func(p wire.Peer) wire.Pace {
 			slow := p == 1 && w.Epoch%c.everyEpochs < c.slowEpochs
-			return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(slow)), Behind: slow}
+			return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(slow))}
 		}
 		for i := range w.loads {
 			w.loads[i].Bytes *= 2
 		}
-		if w.run(30); w.leads(1) == 0 != c.leave || w.counts[ledger.Prefer] > 0 != c.leave {
+		if w.run(30); w.leads(1) <= 2 != c.leave || w.counts[ledger.Prefer] > 0 != c.leave {
 			t.Errorf("%+v: %d primaries moved, and the node has %d left", c, w.counts[ledger.Prefer], w.leads(1))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
@@ -150,11 +151,14 @@ func (r *round) mayChangePrimary(s *shard) bool {
 
 // evensLeads reports whether it is worth having to lead s in place of its preferred member.
 func (r *round) evensLeads(s *shard, to *host) bool {
-	// A shard whose primary no client can reach takes no writes, so any load elsewhere is better.
-	if fromLost, toLost := r.paces[s.Members[0].Number()].unreachable, r.paces[to.ID.Number()].unreachable; fromLost || toLost {
-		return !toLost
-	}
-	return r.mayRelieve(s, to) && narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas)
+	from := r.host(s.Members[0])
+	return !r.paces[to.ID.Number()].unreachable && !r.passesQuota(to, s.weight) && to.delay <= max(health.Slow, from.delay) &&
+		narrows(s.weight, from.leads, to.leads, r.meanLeads())
+}
+
+// pressure orders the nodes that could lead a shard.
+func (r *round) pressure(h *host) float64 {
+	return h.carried + r.paces[h.ID.Number()].handicap*r.meanLeads()
 }
 
 // leastLeading returns the backup that should be preferred, of those that accept
@@ -163,7 +167,7 @@ func (r *round) leastLeading(backups []wire.Peer, accept func(*host) bool) (best
 	for _, p := range backups {
 		h := r.host(p)
 		if accept(h) && !r.state.IsFaulty(p) && !r.state.Bans.Name(p, r.state.Epoch) &&
-			(best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
+			(best == nil || h.usable && !best.usable || h.usable == best.usable && r.pressure(h) < r.pressure(best)) {
 			best = h
 		}
 	}
@@ -172,7 +176,8 @@ func (r *round) leastLeading(backups []wire.Peer, accept func(*host) bool) (best
 
 func (r *round) prefer(s *shard, to *host) {
 	r.host(s.Members[0]).leads -= s.weight
-	to.leads += s.weight
+	r.carrier(s).carried -= s.weight
+	to.leads, to.carried = to.leads+s.weight, to.carried+s.weight
 	r.prefers++
 	r.paces[to.ID.Number()].changedAt = r.state.Epoch
 	r.propose(s, ledger.Change{Kind: ledger.Prefer, Node: to.ID})

@@ -127,6 +127,7 @@ type host struct {
 	dead     bool // it is given up
 
 	cores  int
+	delay  float64 // see health.Tracker.Delay
 	taken  float64 // the share of them that is in use, by anyone
 	room   float64 // the bytes that it can take without running short; negative if it is short already
 	memory float64 // the same for the memory that replicas cannot do without
@@ -134,6 +135,7 @@ type host struct {
 	// weight and leads are of the shards that it is a member of, and that it is
 	// the preferred primary of, once the moves under way have ended.
 	weight, leads float64
+	carried       float64 // leads, with the shards that it leads for others who cannot, and without those that others lead for it
 	ledLoad       float64 // the load of the latter, as of the start of the round
 	replicas      int
 	caching       bool
@@ -171,6 +173,8 @@ type round struct {
 	records, bytes uint64
 	meanWeight     float64 // of a host
 	meanForecast   float64
+	medianDelay    float64
+	wanted, behind int // the hosts that are to hold shards, and that are behind
 	searchesLeft   int
 	starved        bool // a split waits for want of spare numbers
 	prefers        int
@@ -185,9 +189,9 @@ func (r *round) host(p wire.Peer) *host { return &r.hosts[p.Number()] }
 
 func (p *Planner) survey(state *ledger.State, heard *health.Tracker) *round {
 	r := &round{Planner: p, state: state, health: heard, searchesLeft: maxSearches}
-	wanted := r.surveyHosts()
+	r.wanted = r.surveyHosts()
 	r.surveyShards()
-	r.weigh(max(1, wanted))
+	r.weigh(max(1, r.wanted))
 	r.markSurges()
 	r.weighPaces()
 	slices.SortFunc(r.lightest, byWeight)

@@ -95,6 +95,7 @@ func (p *Proposer) plan(cuts []ledger.Cut) *ledger.Seal {
 	} else if p.draft.epoch == p.ledger.Epoch+1 {
 		planned = p.draft.changes
 	}
+	seal.Changes = planned[:min(len(planned), maxChanges)]
 	handbacks := p.config.Failover.HandBacks(seal, p.pool.attester, maxChanges, p.env.Now())
 	early := p.config.ReviewHold(&p.ledger.State)
 	for _, shard := range p.ledger.Shards {
@@ -104,6 +105,6 @@ func (p *Proposer) plan(cuts []ledger.Cut) *ledger.Seal {
 			}
 		}
 	}
-	seal.Changes = slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases, p.config.Health.Relistings(&p.ledger.State, maxChanges))
+	seal.Changes = slices.Concat(seal.Changes, handbacks, releases, p.config.Health.Relistings(&p.ledger.State, maxChanges))
 	return seal
 }

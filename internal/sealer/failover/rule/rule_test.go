@@ -109,7 +109,7 @@ func TestEveryHandBackIsRationed(t *testing.T) {
 		for epoch := range uint64(2) {
 			got := 0
 			for shard := range uint32(33) {
-				if r.AllowHandBack(HandBack{Shard: shard, Epoch: epoch, To: 1, Holds: 100, Behind: test.behind, Pressing: test.pressing}, start+time.Minute) {
+				if r.AllowHandBack(HandBack{Shard: shard, Epoch: epoch, To: 1, Holds: 100, Delay: map[bool]float64{true: 1.5}[test.behind], Pressing: test.pressing}, start+time.Minute) {
 					got++
 				}
 			}
