@@ -115,7 +115,11 @@ func (r *round) weighPaces() {
 			excess := (1 - max(r.medianDelay, aimedDelay)/h.delay) * (h.weight + health.LeadCost*h.carried)
 			p.handicap, p.changedAt = max(p.handicap, mostLeads-max(0, h.carried-excess/health.LeadCost)/meanLeads), r.state.Epoch
 		case !n.SlowProcessor && !n.Lagging && h.delay <= max(r.medianDelay, easyDelay):
-			if p.handicap = max(0, min(p.handicap, mostLeads-h.carried/meanLeads)); r.beat >= p.forgiveFrom {
+			// It keeps what it bears. If that is a whole share, the trouble passed before anyone could help.
+			if p.handicap = max(0, min(p.handicap, mostLeads-h.carried/meanLeads)); h.carried >= meanLeads*(1-tolerance/4) {
+				p.handicap = 0
+			}
+			if r.beat >= p.forgiveFrom {
 				p.handicap = max(0, p.handicap-max(1, 3*(1-h.delay/restingDelay))*r.interval.Seconds()/forgiveTime.Seconds())
 				p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
 			}
