@@ -217,7 +217,7 @@ func (c *Cache) sealed(s *Shard, state *wire.ShardState, epoch uint64) {
 		s.upcoming = nil
 	}
 	if cut != s.latest {
-		if s.latest != nil {
+		if c.judgeSupplier(s); s.latest != nil {
 			s.earlier = slices.Insert(s.earlier[:min(len(s.earlier), earlierCuts-1)], 0, s.latest)
 		}
 		s.latest = cut
@@ -253,6 +253,8 @@ func (c *Cache) onUpcoming(from wire.Peer, m *wire.Upcoming) {
 	home := s.home(group)
 	if from != s.Primary && from != home || m.State.Epoch != wire.NoEpoch || m.State.Seq <= s.latest.name.Seq {
 		return
+	} else if home == c.cfg.Self && s.supplier() != s.Primary {
+		return // A backup is asked once the state is sealed.
 	}
 	for i, p := range s.Caches {
 		if home == c.cfg.Self && p != home && s.groupOf(i) == group {
@@ -280,6 +282,7 @@ func (c *Cache) follow(s *Shard, to *state, pages pageList) {
 			n := c.needRange(to, wire.KeyRange{Lo: page.MaxKey(keys.Lo, s.Lo), Hi: page.MinBound(keys.Hi, s.Hi)}, false)
 			n.early, n.follows = true, true
 			to.coming.Add(1)
+			c.awaitSupply(s, n)
 		}
 		count = 0
 	}

@@ -315,7 +315,7 @@ func (c *Cache) draft(s *Shard, n *need, drafts *[]*ask, now time.Duration) bool
 		in = wholeLane
 	}
 	if in != wholeLane && n.kind != wire.WantsStrips {
-		peers = peers[:1] // Openings cost the primary least.
+		peers = peers[:1] // Each member that opens a state must make its leaves.
 	}
 	for _, p := range peers {
 		src := c.source(p)

@@ -59,6 +59,7 @@ type following struct {
 	staleFences  bool
 	former       formerHomes
 	formerUntil  time.Duration
+	suppliers    suppliers
 }
 
 // formerHomes are those of a shard's keys before it split, or its caches changed.
@@ -176,16 +177,11 @@ func (s *Shard) sources(self wire.Peer, n *need) (order []wire.Peer, caches int)
 		order = append(order, p)
 	}
 	caches = len(order)
-	if s.Primary != 0 {
-		order = append(order, s.Primary)
+	members := s.membersFor(home)
+	if n.state.name.Epoch == wire.NoEpoch { // Only the primary is sure to keep a state that it has told of.
+		members = slices.DeleteFunc(members, func(p wire.Peer) bool { return p != s.Primary })
+	} else if i := slices.Index(members, s.supplier()); i > 0 {
+		members[0], members[i] = members[i], members[0]
 	}
-	if n.state.name.Epoch == wire.NoEpoch {
-		return order, caches // Only the primary keeps a state that it has told of.
-	}
-	for _, p := range s.Members {
-		if p != s.Primary {
-			order = append(order, p)
-		}
-	}
-	return order, caches
+	return append(order, members...), caches
 }

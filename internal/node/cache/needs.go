@@ -42,6 +42,7 @@ type need struct {
 	seen     *pageList     // its state's pages then
 	early    bool          // it was made before anyone asked, and nobody has yet
 	follows  bool          // it is for pages that an earlier state has
+	timed    *suppliers    // that counts it as owed, or nil
 	refusals int           // by caches
 	refused  bool          // by all its sources
 	ended    bool
@@ -288,8 +289,14 @@ func (c *Cache) end(n *need, met bool) {
 	} else {
 		n.state.ranges = slices.DeleteFunc(n.state.ranges, func(other *need) bool { return other == n })
 	}
-	if sh := c.ShardOf(n.keys.Lo); !met && sh != nil && sh.fences != nil {
+	sh := c.ShardOf(n.keys.Lo)
+	if !met && sh != nil && sh.fences != nil {
 		n.state.misses[sh.stripOf(n.keys.Lo)] = 0
+	}
+	if n.timed != nil {
+		if n.timed.owed--; sh != nil && sh.suppliers.owed == 0 {
+			c.judgeSupplier(sh)
+		}
 	}
 	for _, w := range n.waiters {
 		if met && n.kind == wire.WantsPages {

@@ -11,7 +11,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // referral returns the first node that a refusal names, or zero.
@@ -270,7 +269,6 @@ func TestACacheMovesAllItsKeysToANewEpochAtOnce(t *testing.T) {
 	}
 }
 
-// Every state's openings come from the primary, however much time the backups have.
 func TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary(t *testing.T) {
 	const limit = 100 * time.Millisecond
 	h := newHotCluster(t, 16)
@@ -286,11 +284,35 @@ func TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary(t *testing.T) {
 		_ = h.ask(h.process(id), h.keyAt(h.epoch()-2, keyName((2*i+1)*keyCount/32)))
 		slowest = max(slowest, h.Now()-began)
 	}
-	var shown error
 	if slowest > limit {
-		shown = fmt.Errorf("a read two epochs back took %v", slowest)
+		t.Errorf("a read two epochs back took %v", slowest)
 	}
-	known.Bug(t, "hot-shard-unsteady-over-epochs", shown)
+}
+
+func TestHomesLeaveOnlyASlowPrimary(t *testing.T) {
+	const epochs = 8
+	for reply, wanted := range map[time.Duration][2]float64{0: {1, 1}, 300 * time.Millisecond: {0, 0.4}} {
+		t.Run(fmt.Sprint(reply), func(t *testing.T) {
+			h, toPrimary, toMembers := newHotCluster(t, 16), 0, 0
+			stop := h.flood(h.interval / 8)
+			h.seals(3)
+			h.slowMembers(0)
+			h.process(h.shard().Primary).UpkeepTime = reply
+			h.seals(epochs)
+			h.onSend = func(_, to wire.Peer, m wire.Message) {
+				if w, ok := m.(*wire.WantPages); ok && slices.Contains(h.shard().Members, to) && len(w.Wants) > 0 && w.Wants[0].Base != nil {
+					if toMembers++; to == h.shard().Primary {
+						toPrimary++
+					}
+				}
+			}
+			h.seals(epochs)
+			stop()
+			if share := float64(toPrimary) / float64(max(1, toMembers)); toMembers == 0 || share < wanted[0] || share > wanted[1] {
+				t.Errorf("the primary got %d of %d requests", toPrimary, toMembers)
+			}
+		})
+	}
 }
 
 func TestAMembersOwnReadersWaitForAnyWorkThatItsCachesDo(t *testing.T) {
