@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,33 +27,52 @@ import (
 // all 8,192 shards change in every second. It reports the median milliseconds from the instant a seal
 // is due until it is proposed, committed and signed, and until half and all of the notices are sent.
 // Messages are encoded and decoded, but cross no socket. Give it twelve cores, and -benchtime 20x.
+// In a CPU profile, the work of the measured epochs has the label role.
 func BenchmarkSeal(b *testing.B) {
 	for _, nodes := range []int{246, 10000, 30000} {
 		b.Run(fmt.Sprintf("nodes=%d", nodes), func(b *testing.B) {
-			f := newFleet(b, newRegistry(b, scheme.Shape{Top: []int{24, 23, 23}, Lower: []int{2}}, 5, nodes, 8192))
-			for !f.led() {
-				f.epoch(false)
-			}
-			for range 4 {
-				f.epoch(true)
-			}
-			stages, epochs := map[string][]float64{}, 0.0
-			cpu, cuts, bytes := cpuTime(b), f.sealedCuts(), f.linkBytes.Load()
-			for ; b.Loop(); epochs++ {
-				for stage, after := range f.epoch(true) {
-					stages[stage] = append(stages[stage], after.Seconds()*1000)
-				}
-			}
-			for stage, times := range stages {
-				b.ReportMetric(slices.Sorted(slices.Values(times))[len(times)/2], stage)
-			}
-			b.ReportMetric(slices.Max(stages[allNotified]), "6-worst")
-			b.ReportMetric((cpuTime(b)-cpu).Seconds()*1000/epochs, "cpu-ms/epoch")
-			b.ReportMetric(float64(f.linkBytes.Load()-bytes)/1e6/epochs, "MB/epoch")
-			b.ReportMetric(float64(f.sealedCuts()-cuts)/8192/epochs, "sealed-share")
+			newFleet(b, fullRegistry(b, nodes)).measure(b)
 		})
 	}
 }
+
+func fullRegistry(b *testing.B, nodes int) *registry {
+	return newRegistry(b, scheme.Shape{Top: []int{24, 23, 23}, Lower: []int{2}}, 5, nodes, 8192)
+}
+
+func (f *fleet) measure(b *testing.B) {
+	for !f.led() {
+		f.epoch(false)
+	}
+	for range 4 {
+		f.epoch(true)
+	}
+	if f.parts != nil {
+		f.parts.offered, f.parts.taken = 0, 0
+	}
+	leader := f.sealers[f.sealers[0].sealer.Leader().Number()-1]
+	leader.labelled.Store(true)
+	stages, epochs := map[string][]float64{}, 0.0
+	cpu, cuts, bytes, busy := cpuTime(b), f.sealedCuts(), f.linkBytes.Load(), leader.busy.Load()
+	for ; b.Loop(); epochs++ {
+		leader.longest.Store(0)
+		for stage, after := range f.epoch(true) {
+			stages[stage] = append(stages[stage], after.Seconds()*1000)
+		}
+		stages[longestEvent] = append(stages[longestEvent], float64(leader.longest.Load())/1e6)
+	}
+	for stage, times := range stages {
+		b.ReportMetric(slices.Sorted(slices.Values(times))[len(times)/2], stage)
+	}
+	b.ReportMetric(slices.Max(stages[allNotified]), "6-worst")
+	b.ReportMetric(float64(leader.busy.Load()-busy)/1e6/epochs, "loop-ms/epoch")
+	b.ReportMetric((cpuTime(b)-cpu).Seconds()*1000/epochs, "cpu-ms/epoch")
+	b.ReportMetric(float64(f.linkBytes.Load()-bytes)/1e6/epochs, "MB/epoch")
+	b.ReportMetric(float64(f.sealedCuts()-cuts)/8192/epochs, "sealed-share")
+}
+
+// longestEvent is the most that one event of an epoch takes of the leader's loop.
+const longestEvent = "loop-longest"
 
 // The stages of a seal.
 const proposed, committed, signed, halfNotified, allNotified = "1-proposed", "2-committed", "3-signed", "4-half", "5-all"
@@ -82,6 +102,9 @@ type fleet struct {
 	inbox   chan delivery
 	notices []*wire.Notice // the newest of each node
 	dueAt   time.Time      // when the last epoch was
+
+	parts *parts        // nil without transactions
+	shed  atomic.Uint32 // the largest share of those
 
 	linkBytes atomic.Int64 // among the sealers
 	timing    sync.Mutex
@@ -130,8 +153,11 @@ func newFleet(b *testing.B, r *registry) *fleet {
 	return f
 }
 
+func (f *fleet) home(node wire.Peer) *liveEnv { return f.sealers[node.Number()%len(f.sealers)] }
+
 func (f *fleet) tell(from wire.Peer, m wire.Message) {
-	e := f.sealers[from.Number()%len(f.sealers)]
+	e, data := f.home(from), wire.Append(nil, m)
+	pprof.Do(f.ctx, e.labels("decoding"), func(context.Context) { m, _ = wire.DecodeCopy(data) })
 	e.crowd <- func() { e.sealer.Receive(from, m) }
 }
 
@@ -162,6 +188,9 @@ func (f *fleet) sealedCuts() (n uint64) {
 // epoch sends each node's report of its health, and then its attestations if asked. It returns how
 // long after the next epoch was due that passed each stage.
 func (f *fleet) epoch(attest bool) map[string]time.Duration {
+	for i := 0; attest && f.parts != nil && i < len(f.notices); i++ {
+		f.tell(wire.Node(i+1), f.parts.backlog(wire.Node(i+1), f.home(wire.Node(i+1)).id, f.notices[i]))
+	}
 	time.Sleep(time.Until(f.dueAt.Add(interval/2 - firstAttested)))
 	for i, n := range f.notices {
 		if n == nil {
@@ -170,6 +199,9 @@ func (f *fleet) epoch(attest bool) map[string]time.Duration {
 		if attest {
 			time.Sleep(time.Until(f.dueAt.Add(interval/2 - firstAttested + (firstAttested-lastAttested)*time.Duration(i+1)/time.Duration(len(f.notices)))))
 			if r := f.attestations(wire.Node(i+1), n); r != nil {
+				if f.parts != nil {
+					f.parts.offer(wire.Node(i+1), r)
+				}
 				f.tell(wire.Node(i+1), r)
 			}
 		}
@@ -182,7 +214,9 @@ func (f *fleet) epoch(attest bool) map[string]time.Duration {
 	for i := range sent {
 		d = <-f.inbox
 		f.notices[d.to.Number()-1], sent[i] = d.notice, d.at
-		f.tell(d.to, healthReport(d.notice))
+		if f.tell(d.to, healthReport(d.notice)); f.parts != nil {
+			f.parts.count(d.to, d.notice)
+		}
 	}
 	root, err := verify.ParseSignedRoot(d.notice.SignedRoot)
 	if err != nil {
@@ -241,6 +275,28 @@ type liveEnv struct {
 	crowd   chan func() // the nodes' messages, which other events overtake
 	buffer  []byte
 	links   [5]chan []byte
+
+	labelled      atomic.Bool  // it leads in the measured epochs
+	busy, longest atomic.Int64 // nanoseconds on the loop, in all and for one event
+}
+
+func (e *liveEnv) labels(where string) pprof.LabelSet {
+	role := "none"
+	if e.labelled.Load() {
+		role = "leader"
+	} else if slices.ContainsFunc(e.sealers, func(other *liveEnv) bool { return other.labelled.Load() }) {
+		role = "follower"
+	}
+	return pprof.Labels("role", role, "where", where)
+}
+
+func (e *liveEnv) handle(event func()) {
+	began := time.Now()
+	pprof.SetGoroutineLabels(pprof.WithLabels(e.ctx, e.labels("loop")))
+	event()
+	took := int64(time.Since(began))
+	e.busy.Add(took)
+	e.longest.Store(max(took, e.longest.Load()))
 }
 
 func (e *liveEnv) run() {
@@ -253,11 +309,11 @@ func (e *liveEnv) run() {
 		select {
 		case <-timer.C:
 			earliest = e.Now() + machine.TickInterval
-			e.sealer.Tick()
+			e.handle(e.sealer.Tick)
 		case f := <-e.events:
-			f()
+			e.handle(f)
 		case f := <-crowd:
-			f()
+			e.handle(f)
 		}
 	}
 	for _, link := range e.links {
@@ -289,6 +345,8 @@ func (e *liveEnv) Send(to wire.Peer, m wire.Message) {
 		e.pass(signed)
 	case *wire.BootIs:
 		e.tell(to, &wire.Report{Boot: 1, Epoch: wire.NoEpoch})
+	case *wire.Turns:
+		e.shed.Store(max(e.shed.Load(), uint32(m.Shed)))
 	case *wire.Notice:
 		e.inbox <- delivery{to, m, time.Now()}
 	}
@@ -303,7 +361,8 @@ func (e *liveEnv) Send(to wire.Peer, m wire.Message) {
 		*link = make(chan []byte, 1<<12)
 		e.running.Go(func() {
 			for data := range *link {
-				if m, err := wire.Decode(data); err == nil {
+				pprof.SetGoroutineLabels(pprof.WithLabels(e.ctx, peer.labels("decoding")))
+				if m, err := wire.DecodeCopy(data); err == nil {
 					peer.Post(func() { peer.sealer.Receive(e.id, m) })
 				}
 			}
@@ -338,6 +397,7 @@ func (e *liveEnv) Begin(to wire.Peer, request wire.Message) func() (wire.Message
 
 func (e *liveEnv) Go(_ machine.Class, work, done func()) {
 	e.running.Go(func() {
+		pprof.SetGoroutineLabels(pprof.WithLabels(e.ctx, e.labels("jobs")))
 		work()
 		e.Post(done)
 	})
