@@ -53,7 +53,7 @@ func (f *fleet) measure(b *testing.B) {
 	leader := f.sealers[f.sealers[0].sealer.Leader().Number()-1]
 	leader.labelled.Store(true)
 	stages, epochs := map[string][]float64{}, 0.0
-	cpu, cuts, bytes, busy := cpuTime(b), f.sealedCuts(), f.linkBytes.Load(), leader.busy.Load()
+	cpu, cuts, bytes, busy := cpuTime(b), f.cuts, f.linkBytes.Load(), leader.busy.Load()
 	for ; b.Loop(); epochs++ {
 		leader.longest.Store(0)
 		for stage, after := range f.epoch(true) {
@@ -68,7 +68,7 @@ func (f *fleet) measure(b *testing.B) {
 	b.ReportMetric(float64(leader.busy.Load()-busy)/1e6/epochs, "loop-ms/epoch")
 	b.ReportMetric((cpuTime(b)-cpu).Seconds()*1000/epochs, "cpu-ms/epoch")
 	b.ReportMetric(float64(f.linkBytes.Load()-bytes)/1e6/epochs, "MB/epoch")
-	b.ReportMetric(float64(f.sealedCuts()-cuts)/8192/epochs, "sealed-share")
+	b.ReportMetric(float64(f.cuts-cuts)/8192/epochs, "sealed-share")
 }
 
 // longestEvent is the most that one event of an epoch takes of the leader's loop.
@@ -103,6 +103,7 @@ type fleet struct {
 	notices []*wire.Notice // the newest of each node
 	dueAt   time.Time      // when the last epoch was
 
+	cuts  uint64        // that have been sealed
 	parts *parts        // nil without transactions
 	shed  atomic.Uint32 // the largest share of those
 
@@ -176,15 +177,6 @@ func (f *fleet) led() bool {
 	return true
 }
 
-func (f *fleet) sealedCuts() (n uint64) {
-	for _, s := range f.sealers[0].sealer.State().Shards {
-		if s != nil {
-			n += s.Cut.Seq
-		}
-	}
-	return n
-}
-
 // epoch sends each node's report of its health, and then its attestations if asked. It returns how
 // long after the next epoch was due that passed each stage.
 func (f *fleet) epoch(attest bool) map[string]time.Duration {
@@ -214,6 +206,10 @@ func (f *fleet) epoch(attest bool) map[string]time.Duration {
 	for i := range sent {
 		d = <-f.inbox
 		f.notices[d.to.Number()-1], sent[i] = d.notice, d.at
+		for k := range d.notice.Shards {
+			s := &d.notice.Shards[k]
+			f.cuts += oneIf(s.Primary == d.to && s.CutEpoch == d.notice.Epoch)
+		}
 		if f.tell(d.to, healthReport(d.notice)); f.parts != nil {
 			f.parts.count(d.to, d.notice)
 		}

@@ -16,7 +16,7 @@ import (
 // It also reports the share of the offers that are taken, and the largest that the nodes are told to shed, which they do not.
 func BenchmarkTransactions(b *testing.B) {
 	r := fullRegistry(b, 246)
-	for _, load := range []struct{ txns, late int }{{10_000, 0}, {10_000, 2}, {25_000, 0}} {
+	for _, load := range []struct{ txns, late int }{{10_000, 0}, {10_000, 1}, {25_000, 0}} {
 		b.Run(fmt.Sprintf("txns=%d/late=%d", load.txns, load.late), func(b *testing.B) {
 			f := newFleet(b, r)
 			f.parts = newParts(r, load.txns, load.late)
@@ -48,7 +48,7 @@ func newParts(r *registry, txns, late int) *parts {
 				own := &all[first]
 				o.Part, o.Moves = uint16(len(own.List)), []wire.Move{{Unit: uint32(len(own.List))}}
 				o.Moves[0].By.SetBytes(slices.Concat(o.Fingerprint[:], o.Fingerprint[:]))
-				own.List, own.Units = append(own.List, o), append(own.Units, wire.Commitment(r.units[first]))
+				own.List, own.Units = append(own.List, o), append(own.Units, wire.UnitOf(wire.Commitment(r.units[first])))
 			}
 		}
 		for shard := range all {

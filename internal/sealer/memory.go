@@ -22,6 +22,8 @@ const (
 	maxHistoryNumbers = 256 << 10
 	// While nothing is sealed, attestations gather in three places. Each has one part in backlogShare.
 	backlogShare = 16
+	// The transactions of one epoch have one part in offerShare.
+	offerShare = 4
 )
 
 // NeededBytes returns the least Config.MemoryBytes for the shards in the sealer's log. Call it before the sealer runs.

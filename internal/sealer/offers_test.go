@@ -16,7 +16,7 @@ func (w *world) offerTransactions(spoil func(shard uint32, o *wire.Offers)) {
 			for i := range r.Attestations {
 				a := &r.Attestations[i]
 				o := &wire.Offers{
-					Epoch: a.Judged + 1, All: w.commitment(a.Shard, a.Head.Seq+1, true), Units: []wire.Commitment{w.commitment(a.Shard, 0, true)},
+					Epoch: a.Judged + 1, All: w.commitment(a.Shard, a.Head.Seq+1, true), Units: []wire.Unit{wire.UnitOf(w.commitment(a.Shard, 0, true))},
 					List: []wire.Offer{{Fingerprint: wire.Fingerprint{uint8(a.Shard / 2)}, Here: 1, Total: 2, Moves: []wire.Move{{By: *new(curve.Scalar).SetOne()}}}},
 				}
 				if o.Hash, a.Offers = o.Sum(), o; len(a.Terms) > 0 {

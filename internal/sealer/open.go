@@ -183,7 +183,7 @@ func (s *Sealer) wireLeading(key *verify.RegistryKey, fs vfs.FS, dir string) {
 		TableBytes: func(state *ledger.State) int64 { return s.chronicler.Tables().HeldBytes(state) },
 	})
 	s.proposer = proposer.New(s.env, proposer.Config{
-		Settings: &s.Settings, Shards: key.Params().Shards(), PoolBytes: backlogBytes,
+		Settings: &s.Settings, Shards: key.Params().Shards(), PoolBytes: backlogBytes, OfferBytes: cmp.Or(s.MemoryBytes, math.MaxInt64) / offerShare,
 		Checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		Cadence: s.cadence, Failover: s.failover, Planner: s.Planner, Health: s.health, Clock: s.clock,
 		Barred: s.crosscheck.Beyond, ReviewHold: s.archiving.ReviewHold, Complete: s.offerOldSteps, SendToNode: s.sendToNode,

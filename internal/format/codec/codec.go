@@ -42,6 +42,8 @@ func (f Func) Walk(c *C) { f(c) }
 type C struct {
 	// Format is the registry's format of what is being walked, once release.Format.WalkVersion has set it.
 	Format uint32
+	// Relayed says that the sender has decoded what is being walked, so what is kept Verbatim need not be tested again.
+	Relayed bool
 
 	buf               []byte
 	decoding, copying bool
@@ -197,6 +199,30 @@ func (c *C) SpareBytes(v *[]byte) {
 		*v = spare.Copy(*v)
 	}
 	c.copying = copying
+}
+
+// Verbatim walks a value that stays encoded. When decoding, skim must go past it.
+func (c *C) Verbatim(v *[]byte, skim func(*C)) {
+	if !c.decoding {
+		c.buf = append(c.buf, *v...)
+		return
+	}
+	from := c.buf
+	if skim(c); c.err == nil {
+		*v = c.keep(slices.Clip(from[:len(from)-len(c.buf)]))
+	}
+}
+
+// PointBytes is what Point takes.
+const PointBytes = 2 * fp.Bytes
+
+// SkimPoint goes past a Point while decoding, and tests it unless it is Relayed.
+func (c *C) SkimPoint() {
+	if c.Relayed {
+		c.take(PointBytes)
+	} else {
+		c.Point(new(bn254.G1Affine))
+	}
 }
 
 // keep returns a piece of the input as a decoded value may hold it.

@@ -72,7 +72,7 @@ type Offers struct {
 	// All is the shard's commitment if every offer is taken.
 	All Commitment
 	// Units has what adding 1 to each changed slot does to that. So the leader can subtract an offer, and needs no opening key.
-	Units []Commitment
+	Units []Unit
 	// Failed has the batch's parts whose conditions are false. It is a hint, and not attested.
 	Failed []Fingerprint
 }
@@ -104,7 +104,33 @@ type computedOffers Offers
 func (o *computedOffers) Walk(c *codec.C) {
 	codec.List(c, &o.List)
 	c.Point(&o.All.Data)
-	codec.Each(c, &o.Units, func(c *codec.C, unit *Commitment) { c.Point(&unit.Data) })
+	codec.Each(c, &o.Units, func(c *codec.C, unit *Unit) { c.Fixed((*unit)[:codec.PointBytes]) })
+}
+
+// A Unit is an encoded Commitment. Units are most of what the leader hears, and it uses few of them.
+type Unit []byte
+
+// UnitOf encodes one.
+func UnitOf(m Commitment) Unit { return codec.Append(make([]byte, 0, UnitBytes(len(m.Terms))), &m) }
+
+// UnitBytes returns the length of one with so many terms, which are fewer than 128.
+func UnitBytes(terms int) int { return 1 + (1+terms)*codec.PointBytes }
+
+// Open decodes u. If it is malformed the result has no terms, and so passes no check.
+func (u Unit) Open() (m Commitment) {
+	if codec.Decode(u, &m) != nil {
+		return Commitment{}
+	}
+	return m
+}
+
+// Walk implements codec.Walker.
+func (u *Unit) Walk(c *codec.C) {
+	c.Verbatim((*[]byte)(u), func(c *codec.C) {
+		var terms []struct{}
+		c.SkimPoint()
+		codec.Each(c, &terms, func(c *codec.C, _ *struct{}) { c.SkimPoint() })
+	})
 }
 
 // A Bitmap is a set of a batch's parts. Part i is bit i%8 of byte i/8, and the last byte is not zero.

@@ -142,6 +142,7 @@ type Relay struct {
 
 // Walk implements codec.Walker.
 func (r *Relay) Walk(c *codec.C) {
+	c.Relayed = true
 	codec.List(c, &r.Messages)
 	c.Bytes(&r.ShownRoot)
 	codec.Optional(c, &r.Amendment)

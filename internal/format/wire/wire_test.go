@@ -19,6 +19,11 @@ func fill(v reflect.Value) {
 	} else if sheds, ok := v.Addr().Interface().(*Sheds); ok {
 		*sheds = Sheds{{Queue: 0, Share: 2}, {Queue: Queues - 1, Share: ShedParts - 1, Salt: SaltLimit - 1}}
 		return
+	} else if unit, ok := v.Addr().Interface().(*Unit); ok {
+		var m Commitment
+		fill(reflect.ValueOf(&m).Elem())
+		*unit = UnitOf(m)
+		return
 	} else if op, ok := v.Addr().Interface().(*Op); ok {
 		defer func() { op.Withheld = nil }() // It has that or a value.
 	}

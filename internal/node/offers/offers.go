@@ -147,9 +147,9 @@ func (l *List) Attest(all wire.Commitment, slice *commitment.Slice, epoch uint64
 	if err != nil {
 		return nil, err
 	}
-	out := &wire.Offers{Epoch: epoch, List: l.offers, Failed: l.failed, All: all, Units: make([]wire.Commitment, len(units))}
+	out := &wire.Offers{Epoch: epoch, List: l.offers, Failed: l.failed, All: all, Units: make([]wire.Unit, len(units))}
 	for i := range units {
-		out.Units[i] = wire.Commitment(units[i])
+		out.Units[i] = wire.UnitOf(wire.Commitment(units[i]))
 	}
 	if out.Hash = out.Sum(); !primary {
 		return &wire.Offers{Epoch: epoch, Hash: out.Hash}, nil

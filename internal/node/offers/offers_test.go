@@ -222,7 +222,11 @@ func addUpDeltas(t *testing.T, formatFour bool) {
 		}
 
 		third.offer(writes, parts, false)
-		for _, unit := range append(attested.Units, attested.All) {
+		var units []wire.Commitment
+		for _, unit := range attested.Units {
+			units = append(units, unit.Open())
+		}
+		for _, unit := range append(units, attested.All) {
 			if bad := primary.setup.Checker.CheckReports([]uint32{number}, []commitment.Report{commitment.Report(unit)}, rand.NewChaCha8([32]byte{})); bad != nil {
 				t.Fatalf("epoch %d: a unit or the sum fails the sealers' check", epoch)
 			}
@@ -235,9 +239,9 @@ func addUpDeltas(t *testing.T, formatFour bool) {
 		for _, o := range attested.List {
 			if random.IntN(4) == 0 || slices.ContainsFunc(o.Needs, func(i uint16) bool { return !taken.Has(int(i)) }) {
 				for _, m := range o.Moves {
-					subtract(&sum.Data, attested.Units[m.Unit].Data, m.By)
+					subtract(&sum.Data, units[m.Unit].Data, m.By)
 					for i := range sum.Terms {
-						subtract(&sum.Terms[i], attested.Units[m.Unit].Terms[i], m.By)
+						subtract(&sum.Terms[i], units[m.Unit].Terms[i], m.By)
 					}
 				}
 				continue

@@ -37,7 +37,7 @@ func (t *StagedCut) Is(cut *Cut) bool {
 }
 
 func (o *Outcome) is(other *Outcome) bool {
-	if o == nil || other == nil {
+	if o == nil || other == nil || o == other {
 		return o == other
 	}
 	return slices.Equal(o.Taken, other.Taken) && o.Data == other.Data && slices.Equal(o.Top, other.Top) && o.IDs == other.IDs

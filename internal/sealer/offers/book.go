@@ -20,8 +20,11 @@ import (
 
 // A Book is what a leader has heard of offers. The zero value is empty.
 type Book struct {
-	heard  map[uint32][]*List // for each shard, at most one from each node
-	shards []uint32           // those in heard, in order of arrival
+	heard  []shardLists // by shard number
+	shards []uint32     // those that have lists, in order of arrival
+	// unsettled are those of them that may yet have a list to check for the coming seal.
+	unsettled []uint32
+	heldBytes int64
 	// rebooting has the boots whose successors have asked to be registered since the last seal.
 	rebooting map[ledger.NodeBoot]bool
 	// expected has the shards that are to offer for the next seal, by their nodes' backlogs.
@@ -34,6 +37,11 @@ type Book struct {
 	turns
 }
 
+type shardLists struct {
+	lists     []*List // at most one from each node
+	unsettled bool
+}
+
 // A List is what one member has attested of its shard's offers.
 type List struct {
 	*wire.Attestation
@@ -42,7 +50,23 @@ type List struct {
 	// withUnits says that the verdict is of its units too.
 	withUnits bool
 	readyAt   time.Duration // when it was heard or seconded, or last found no room in a round of checks
+	// whole is the outcome with all its offers, if some change a record. It is made with a good verdict, for a cut with the list's IDs.
+	whole *ledger.Outcome
 }
+
+// A list takes about listBytes, and each of its offers offerBytes with its move, its unit's header and its share of the choice.
+const listBytes, offerBytes = 512, 256
+
+func (l *List) bytes() int64 {
+	n := listBytes + len(l.Offers.List)*offerBytes
+	if len(l.Offers.Units) > 0 {
+		n += len(l.Offers.Units) * len(l.Offers.Units[0])
+	}
+	return int64(n)
+}
+
+// HeldBytes returns about the memory of the offers and the backlogs.
+func (b *Book) HeldBytes() int64 { return b.heldBytes + b.backlogBytes() }
 
 type verdict uint8
 
@@ -62,21 +86,30 @@ func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, no
 	if shard := s.Shard(a.Shard); shard == nil || !slices.Contains(shard.Members, by.Node) {
 		return
 	}
-	if b.heard == nil {
-		b.heard = map[uint32][]*List{}
+	if len(b.heard) < len(s.Shards) {
+		b.heard = append(b.heard, make([]shardLists, len(s.Shards)-len(b.heard))...)
 	}
-	lists := b.heard[a.Shard]
-	if lists == nil {
+	h, next := &b.heard[a.Shard], &List{Attestation: a, By: by, readyAt: now}
+	if len(h.lists) == 0 {
 		b.shards = append(b.shards, a.Shard)
 	}
-	next := &List{Attestation: a, By: by, readyAt: now}
-	switch i := slices.IndexFunc(lists, func(l *List) bool { return l.By.Node == by.Node }); {
+	switch i := slices.IndexFunc(h.lists, func(l *List) bool { return l.By.Node == by.Node }); {
 	case i < 0:
-		b.heard[a.Shard] = append(lists, next)
-	case lists[i].Offers.Epoch > a.Offers.Epoch:
-	case lists[i].By != by || !lists[i].agrees(next) || len(lists[i].Offers.List) == 0 && len(a.Offers.List) > 0:
-		lists[i] = next
+		h.lists, b.heldBytes = append(h.lists, next), b.heldBytes+next.bytes()
+	case h.lists[i].Offers.Epoch > a.Offers.Epoch:
+	case h.lists[i].By != by || !h.lists[i].agrees(next) || len(h.lists[i].Offers.List) == 0 && len(a.Offers.List) > 0:
+		h.lists[i], b.heldBytes = next, b.heldBytes+next.bytes()-h.lists[i].bytes()
 	}
+	if !h.unsettled && len(a.Offers.List) > 0 {
+		h.unsettled, b.unsettled = true, append(b.unsettled, a.Shard)
+	}
+}
+
+func (b *Book) listsOf(shard uint32) []*List {
+	if int(shard) >= len(b.heard) {
+		return nil
+	}
+	return b.heard[shard].lists
 }
 
 // Any reports whether some shard has offers.
@@ -96,14 +129,17 @@ func (b *Book) HearHello(n *ledger.Node, h *wire.Hello) {
 
 // Sealed forgets what was only good up to that epoch.
 func (b *Book) Sealed(epoch uint64) {
+	b.heldBytes = 0
 	b.shards = slices.DeleteFunc(b.shards, func(shard uint32) bool {
-		b.heard[shard] = slices.DeleteFunc(b.heard[shard], func(l *List) bool { return l.Offers.Epoch <= epoch })
-		if len(b.heard[shard]) > 0 {
-			return false
+		h := &b.heard[shard]
+		h.lists = slices.DeleteFunc(h.lists, func(l *List) bool { return l.Offers.Epoch <= epoch })
+		for _, l := range h.lists {
+			b.heldBytes += l.bytes()
 		}
-		delete(b.heard, shard)
-		return true
+		h.unsettled = len(h.lists) > 0
+		return !h.unsettled
 	})
+	b.unsettled = append(b.unsettled[:0], b.shards...)
 	b.rebooting, b.expected, b.unitsAhead = nil, nil, 0
 	b.forget(epoch)
 }
@@ -115,7 +151,7 @@ func (l *List) agrees(m *List) bool {
 // primary returns the list of a shard's primary for the coming epoch, or nil.
 func (b *Book) primary(s *ledger.State, number uint32) *List {
 	shard := s.Shard(number)
-	for _, l := range b.heard[number] {
+	for _, l := range b.listsOf(number) {
 		if shard.InRoot() && l.By.Node == shard.Primary && s.IsCurrent(l.By) && l.Offers.Epoch == s.Epoch+1 {
 			return l
 		}
@@ -125,7 +161,7 @@ func (b *Book) primary(s *ledger.State, number uint32) *List {
 
 // second returns the first attestation of the same offers as l by another member (T4), or nil.
 func (b *Book) second(s *ledger.State, l *List) (first *List) {
-	for _, m := range b.heard[l.Shard] {
+	for _, m := range b.listsOf(l.Shard) {
 		if m.By.Node != l.By.Node && m.agrees(l) && slices.Contains(s.Shard(l.Shard).Members, m.By.Node) &&
 			(first == nil || m.readyAt < first.readyAt) {
 			first = m
@@ -137,18 +173,23 @@ func (b *Book) second(s *ledger.State, l *List) (first *List) {
 // Unchecked returns lists that would count in the next seal, if they were checked. It stops
 // once they have so many offers. They must then be passed to Misfits, and the result to Judge.
 func (b *Book) Unchecked(s *ledger.State, mostOffers int, now time.Duration) (lists []*List, offers int) {
-	for _, shard := range b.shards {
+	b.unsettled = slices.DeleteFunc(b.unsettled, func(shard uint32) bool {
 		switch l := b.primary(s, shard); {
-		case l == nil || l.verdict != unchecked || len(l.Offers.List) == 0 || b.second(s, l) == nil:
+		case l != nil && (l.verdict != unchecked || len(l.Offers.List) == 0):
+		case l == nil || b.second(s, l) == nil:
+			return false
 		case offers >= mostOffers:
 			l.readyAt = now
+			return false
 		default:
 			l.readyAt = max(l.readyAt, b.second(s, l).readyAt)
 			b.unitsAhead += len(l.Offers.Units)
 			l.withUnits = s.Epoch < b.waryUntil || b.unitsAhead <= fewUnits
 			l.verdict, lists, offers = checking, append(lists, l), offers+len(l.Offers.List)
 		}
-	}
+		b.heard[shard].unsettled = false
+		return true
+	})
 	return lists, offers
 }
 
@@ -166,7 +207,10 @@ func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (
 		}
 		reports := []commitment.Report{commitment.Report(l.Offers.All)}
 		for i := 0; l.withUnits && i < len(l.Offers.Units); i++ {
-			reports = append(reports, commitment.Report(l.Offers.Units[i]))
+			reports = append(reports, commitment.Report(l.Offers.Units[i].Open()))
+		}
+		if slices.ContainsFunc(l.Offers.List, func(o wire.Offer) bool { return o.Writes() }) && len(l.Offers.All.Terms) > 0 {
+			l.whole = outcomeOf(&ledger.Cut{IDs: l.IDs}, l.Offers, func(int) bool { return true })
 		}
 		attested, shards, deltas = append(attested, l), append(shards, l.Shard), append(deltas, reports)
 	}
@@ -178,7 +222,7 @@ func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (
 
 // wellFormed reports whether offers ascend, and name only earlier ones and their own units.
 func wellFormed(all *wire.Offers) bool {
-	if slices.ContainsFunc(all.Units, func(unit wire.Commitment) bool { return len(unit.Terms) != len(all.All.Terms) }) {
+	if slices.ContainsFunc(all.Units, func(unit wire.Unit) bool { return len(unit) != wire.UnitBytes(len(all.All.Terms)) }) {
 		return false
 	}
 	offers, beyond := all.List, func(m wire.Move) bool { return int64(m.Unit) >= int64(len(all.Units)) }

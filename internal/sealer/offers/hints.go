@@ -56,9 +56,10 @@ func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fing
 		h.blame(seal.Epoch, f, was.shards, txns[f])
 	}
 	isBlamed := func(shard uint32) bool { return h.blamed[shard] >= seal.Epoch }
-	for _, f := range offerings {
-		for i, o := range f.offers {
-			switch t := f.txns[i]; {
+	for k := range offerings {
+		f := &offerings[k]
+		for i := 0; f.drops && i < len(f.offers); i++ {
+			switch t, o := f.txns[i], &f.offers[i]; {
 			case !t.dropped:
 			case h.failed[o.Fingerprint] >= seal.Epoch && t.missing != 0: // Only a liar calls a whole one failed.
 				f.cut.Doomed.Add(int(o.Part))

@@ -14,20 +14,62 @@ import (
 
 // A record is what the last seal had before it.
 type record struct {
-	epoch    uint64
-	offers   map[uint32][]wire.Offer
-	txns     map[wire.Fingerprint]*txn
-	favoured map[wire.Fingerprint]favour // by the seal before
-	// unchecked has the shards of each primary whose offers had no verdict yet.
-	unchecked map[wire.Peer][]uint32
-	timely    map[uint32]bool             // its other shards, if they have a cut with parts
-	readyAt   map[wire.Peer]time.Duration // of the last of those
+	epoch     uint64
+	txns      map[wire.Fingerprint]*txn
+	favoured  map[wire.Fingerprint]favour // by the seal before
+	shards    []shardRecord               // by number; it may be short
+	primaries map[wire.Peer]*primaryRecord
 	// rounds is how many nodes had parts to offer, and late has those whose rounds were late.
 	rounds int
 	late   []wire.Peer
 	// strides has those of the nodes that are too slow to offer for every epoch.
 	strides map[wire.Peer]uint64
-	receipts
+}
+
+type shardRecord struct {
+	offers  []wire.Offer // if they were good
+	timely  bool         // it has a cut with parts, and no offers that were unchecked
+	receipt wire.Receipt
+}
+
+type primaryRecord struct {
+	unchecked []uint32      // its shards whose offers had no verdict yet
+	readyAt   time.Duration // of the last of its timely ones
+	work      uint32        // that was received
+}
+
+func (r *record) shard(number uint32) *shardRecord {
+	if int(number) >= len(r.shards) {
+		r.shards = append(r.shards, make([]shardRecord, int(number)+1-len(r.shards))...)
+	}
+	return &r.shards[number]
+}
+
+func (r *record) primary(node wire.Peer) primaryRecord {
+	if p := r.primaries[node]; p != nil {
+		return *p
+	}
+	return primaryRecord{}
+}
+
+// note takes a primary's list for a cut of the seal.
+func (r *record) note(l cutList) {
+	shard, primary := r.shard(l.Shard), r.primaries[l.By.Node]
+	if primary == nil {
+		primary = new(primaryRecord)
+		r.primaries[l.By.Node] = primary
+	}
+	if l.received() {
+		shard.receipt.Seq, primary.work = l.Head.Seq, primary.work+l.Offers.Work
+	}
+	if l.verdict < good && len(l.Offers.List) > 0 {
+		primary.unchecked = append(primary.unchecked, l.Shard)
+	} else {
+		shard.timely, primary.readyAt = true, max(primary.readyAt, l.readyAt)
+	}
+	if l.verdict == good {
+		shard.offers = l.Offers.List
+	}
 }
 
 // A charge is against a node and not a shard. One that leads several could otherwise miss in each by turns.
@@ -103,12 +145,12 @@ func (r *record) lateForOthers(primary wire.Peer) bool {
 
 // excuses reports whether a shard has missed the seal for a reason that another primary would not cure.
 func (r *record) excuses(primary wire.Peer, shard uint32) bool {
-	return !r.timely[shard] && (r.lateForOthers(primary) || r.epoch%max(1, r.strides[primary]) != 0)
+	return !r.shard(shard).timely && (r.lateForOthers(primary) || r.epoch%max(1, r.strides[primary]) != 0)
 }
 
 // blames reports whether the shard failed to offer the part, or offered it behind one that it outranked.
 func (r *record) blames(primary wire.Peer, m wire.Miss) bool {
-	offers := r.offers[m.Shard]
+	offers := r.shard(m.Shard).offers
 	i := slices.IndexFunc(offers, func(o wire.Offer) bool { return o.Fingerprint == m.Part })
 	rank := r.favoured[m.Part].rank
 	if i < 0 {

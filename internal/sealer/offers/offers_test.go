@@ -58,7 +58,7 @@ func (d *desk) times(shard uint32, n int64) wire.Commitment {
 // a, "b1/2?a" writes what a checks, and "c!" has failed its condition.
 // Part i adds i to slot 0, so the first is as a check.
 func (d *desk) parse(shard uint32, text string) *wire.Offers {
-	o, names, all := &wire.Offers{Epoch: d.state.Epoch + 1, Units: []wire.Commitment{d.times(shard, 1)}}, "", int64(100)
+	o, names, all := &wire.Offers{Epoch: d.state.Epoch + 1, Units: []wire.Unit{wire.UnitOf(d.times(shard, 1))}}, "", int64(100)
 	for i, word := range strings.Fields(text) {
 		if names += word[:1]; word[1] == '!' {
 			o.Failed = append(o.Failed, wire.Fingerprint{word[0]})
@@ -84,6 +84,12 @@ func (d *desk) parse(shard uint32, text string) *wire.Offers {
 	return o
 }
 
+func reverseTerms(unit *wire.Unit) {
+	m := unit.Open()
+	slices.Reverse(m.Terms)
+	*unit = wire.UnitOf(m)
+}
+
 // A round is all that goes into one seal. A test may spoil it.
 type round struct {
 	seal            ledger.Seal
@@ -103,7 +109,7 @@ func (d *desk) seal(parts string, spoil func(*round)) string {
 	for i, text := range texts {
 		shard, head, plain := uint32(i), wire.Position{Seq: r.seal.Epoch}, d.times(uint32(i), 100)
 		o := d.parse(shard, text)
-		r.primary[i] = wire.Attestation{Shard: shard, Head: head, Offers: o}
+		r.primary[i] = wire.Attestation{Shard: shard, Head: head, IDs: wire.Hash{uint8(i % 2)}, Offers: o}
 		r.backup[i] = wire.Attestation{Shard: shard, Head: head, Offers: &wire.Offers{Epoch: o.Epoch, Hash: o.Hash}}
 		r.seal.Cuts = append(r.seal.Cuts, ledger.Cut{
 			Shard: shard, Head: head, Primary: ledger.NodeBoot{Node: 1}, Backup: ledger.NodeBoot{Node: 2},
@@ -211,7 +217,7 @@ func TestOffersThatMustNotCount(t *testing.T) {
 		"a backup's hash":    func(r *round) { r.backup[1].Offers.Hash[0]++ },
 		"an unattested one":  func(r *round) { r.primary[1].Offers.List[1].Fingerprint[1]++ },
 		"false terms":        func(r *round) { slices.Reverse(r.primary[1].Offers.All.Terms) },
-		"a unit's terms":     func(r *round) { slices.Reverse(r.primary[1].Offers.Units[0].Terms) },
+		"a unit's terms":     func(r *round) { reverseTerms(&r.primary[1].Offers.Units[0]) },
 		"no terms":           func(r *round) { r.primary[1].Offers.All.Terms = nil },
 		"a later need":       func(r *round) { r.primary[1].Offers.List[0].Needs = []uint16{1}; rehash(r) },
 		"a later checker":    func(r *round) { r.primary[1].Offers.List[0].Checkers = []uint16{2000}; rehash(r) },
@@ -219,11 +225,14 @@ func TestOffersThatMustNotCount(t *testing.T) {
 		"unchecked":          func(r *round) { r.mostOffers = 2 },
 		"a grant":            func(r *round) { r.granting = true },
 		"a hand-back":        func(r *round) { r.seal.Changes = []ledger.Change{{Kind: ledger.HandBack, Shard: 1}} },
-		"an unattested sum":  func(r *round) { r.primary[1].Offers.All = r.primary[1].Offers.Units[0] },
-		"an unattested unit": func(r *round) { r.primary[1].Offers.Units[0] = r.primary[1].Offers.All },
+		"an unattested sum":  func(r *round) { r.primary[1].Offers.All = r.primary[1].Offers.Units[0].Open() },
+		"an unattested unit": func(r *round) { r.primary[1].Offers.Units[0] = wire.UnitOf(r.primary[1].Offers.All) },
 		"an unattested move": func(r *round) { r.primary[1].Offers.List[1].Moves[0].By.SetInt64(7) },
-		"a unit, no terms":   func(r *round) { r.primary[1].Offers.Units[0].Terms = nil },
-		"a move, no unit":    func(r *round) { r.primary[1].Offers.Units = nil; rehash(r) },
+		"a unit, no terms": func(r *round) {
+			r.primary[1].Offers.Units[0] = wire.UnitOf(wire.Commitment{Data: r.primary[1].Offers.Units[0].Open().Data})
+		},
+		"a unit off the curve": func(r *round) { r.primary[1].Offers.Units[0][100]++ },
+		"a move, no unit":      func(r *round) { r.primary[1].Offers.Units = nil; rehash(r) },
 		"a new boot": func(r *round) {
 			r.seal.Cuts[1].Backup.Node = 3
 			r.book.HearHello(&ledger.Node{PeerInfo: wire.PeerInfo{ID: 3}, Boot: 1}, &wire.Hello{Boot: 2, Replaces: 1})
@@ -299,7 +308,7 @@ func TestT6NoFalseUnitIsSubtracted(t *testing.T) {
 	spoil := func(shards ...int) func(*round) {
 		return func(r *round) {
 			for _, shard := range shards {
-				slices.Reverse(r.primary[shard].Offers.Units[0].Terms)
+				reverseTerms(&r.primary[shard].Offers.Units[0])
 			}
 		}
 	}

@@ -13,36 +13,16 @@ import (
 // maxQueuedSenders is how many senders a receipt names.
 const maxQueuedSenders = 64
 
-// receipts is what one seal had of each shard.
-type receipts struct {
-	byShard map[uint32]*wire.Receipt
-	work    map[wire.Peer]uint32 // by primary
-}
-
-func (r *receipts) of(shard uint32) *wire.Receipt {
-	if r.byShard == nil {
-		r.byShard, r.work = map[uint32]*wire.Receipt{}, map[wire.Peer]uint32{}
-	}
-	if r.byShard[shard] == nil {
-		r.byShard[shard] = &wire.Receipt{Shard: shard}
-	}
-	return r.byShard[shard]
-}
-
-// noteReceived takes a primary's list for a cut of the seal. One that the leader had no time to check counts too.
-func (b *Book) noteReceived(s *ledger.State, l *List) {
+// received reports whether a list counts for a receipt. One that the leader had no time to check does.
+func (l cutList) received() bool {
 	// An empty list is never checked, and may stand in for the one that was attested.
-	if b.second(s, l) == nil || l.verdict == bad || len(l.Offers.List) == 0 && l.Offers.Sum() != l.Offers.Hash {
-		return
-	}
-	b.last.of(l.Shard).Seq = l.Head.Seq
-	b.last.work[l.By.Node] += l.Offers.Work
+	return l.seconded && l.verdict != bad && (len(l.Offers.List) > 0 || l.Offers.Sum() == l.Offers.Hash)
 }
 
 // noteQueued takes a whole transaction that has found no room.
-func (r *receipts) noteQueued(w *waiter, places map[uint32]int) {
+func (r *record) noteQueued(w *waiter, places map[uint32]int) {
 	for _, p := range w.parts {
-		receipt := r.of(p.Shard)
+		receipt := &r.shard(p.Shard).receipt
 		i := slices.IndexFunc(w.parts, func(other waitingPart) bool { return other.at != p.at && other.lacksRoom(places) })
 		if i < 0 {
 			receipt.Full = true
@@ -63,8 +43,8 @@ func (b *Book) Receipts(s *ledger.State, from wire.Peer, w *wire.Watch) *wire.Re
 		if shard == nil || !slices.Contains(shard.Members, from) {
 			continue
 		}
-		if r := *b.last.of(number); r.Seq != 0 || !b.last.excuses(shard.Primary, number) {
-			r.Work = b.last.work[shard.Primary]
+		if r := b.last.shard(number).receipt; r.Seq != 0 || !b.last.excuses(shard.Primary, number) {
+			r.Shard, r.Work = number, b.last.primary(shard.Primary).work
 			m.Shards = append(m.Shards, r)
 		}
 	}

@@ -13,7 +13,15 @@ import (
 
 // partsPerCore is how many parts take about a quarter of an epoch of each of the leader's cores.
 // Its loop has a share of that work, so only mostCores count.
-const partsPerCore, mostCores = 10_240, 6
+const partsPerCore, mostCores = 65_536, 4
+
+// partBytes is about what the leader holds for a part that is listed and offered.
+const partBytes = 768
+
+// MostParts returns how many may wait, for a leader with so many cores and so much memory for them.
+func MostParts(cores int, memoryBytes int64) int {
+	return int(min(int64(partsPerCore*min(cores, mostCores)), memoryBytes/partBytes))
+}
 
 // Shedding at all nodes needs the word of more than one in witnessPart of those that can lead shards.
 const witnessPart = 4
@@ -48,10 +56,10 @@ func (s *shedding) shedsOf(node wire.Peer) wire.Sheds {
 	return s.sheds
 }
 
-// Limit comes before Calls, and sets the shares of transactions that are shed. The leader has so many
-// cores, and so many nodes can lead shards. No publisher must be able to foresee salt.
-func (b *Book) Limit(cores, primaries int, salt func() uint32) {
-	most := float64(partsPerCore * min(cores, mostCores))
+// Limit comes before Calls, and sets the shares of transactions that are shed. So many parts
+// may wait, and so many nodes can lead shards. No publisher must be able to foresee salt.
+func (b *Book) Limit(mostParts, primaries int, salt func() uint32) {
+	most := float64(mostParts)
 	believed := most * witnessPart / float64(max(primaries, witnessPart*witnessPart))
 	all, loads := load{}, map[wire.Peer]load{}
 	var demands []float64

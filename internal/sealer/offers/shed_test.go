@@ -8,12 +8,12 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const (
-	fullNodes, fullShards, leaderCores = 246, 8192, 2
-	mostParts                          = leaderCores * partsPerCore
+	fullNodes, fullShards = 246, 8192
+	// mostParts is the limit of the tests' leader, unless they set another.
+	mostParts = 20_480
 )
 
 // A crowd is a leader's book at the full size, and its nodes' backlogs.
@@ -21,10 +21,11 @@ type crowd struct {
 	Book
 	state  ledger.State
 	random *rand.ChaCha8
+	most   int
 }
 
 func newCrowd() *crowd {
-	c := &crowd{random: rand.NewChaCha8([32]byte{})}
+	c := &crowd{random: rand.NewChaCha8([32]byte{}), most: mostParts}
 	for shard := range uint32(fullShards) {
 		c.state.Shards = append(c.state.Shards, &ledger.Shard{ShardState: wire.ShardState{Shard: shard, Primary: wire.Peer(1 + shard%fullNodes)}})
 	}
@@ -70,7 +71,7 @@ func (c *crowd) seal(all backlogs, limited bool) sealing {
 		c.HearBacklog(&c.state, wire.Peer(node), &all[node], 0)
 	}
 	if c.state.Epoch++; limited {
-		c.Limit(leaderCores, fullNodes, func() uint32 { return uint32(c.random.Uint64()) })
+		c.Limit(c.most, fullNodes, func() uint32 { return uint32(c.random.Uint64()) })
 	}
 	s := sealing{turns: map[wire.Peer]*wire.Turns{}}
 	for _, call := range c.Calls(&ledger.Seal{Epoch: c.state.Epoch}, 0) {
@@ -163,13 +164,13 @@ func TestT11HeavyPublishersGetEqualShares(t *testing.T) {
 	}
 }
 
-func TestKnownTheLeaderTakesTenThousandTransactionsAnEpoch(t *testing.T) {
+// A quarter as many again wait for the next round.
+func TestT11ALeaderOfTwoCoresTakesTenThousandTransactionsAnEpoch(t *testing.T) {
 	c := newCrowd()
-	var shown error
-	if shed := c.seal(c.backlogs(publisher{txns: 10_000}), true).turns[1].Shed; shed != 0 {
-		shown = fmt.Errorf("it sheds %d%%", 100*int(shed)/wire.ShedParts)
+	c.most = MostParts(2, 64<<20)
+	if shed := c.seal(c.backlogs(publisher{txns: 12_500}), true).turns[1].Shed; shed != 0 {
+		t.Errorf("it sheds %d%%", 100*int(shed)/wire.ShedParts)
 	}
-	known.Bug(t, "leader-sheds-transactions", shown)
 }
 
 // BenchmarkCalls is what backlogs cost the leader's loop at each seal, even if the nodes go on listing what is shed.

@@ -24,43 +24,43 @@ func (f *offering) takesWrites() bool {
 	return false
 }
 
-// less returns what is to be added to each unit's slot, for the offers that are dropped.
-func (f *offering) less() (moves []wire.Move) {
-	var at map[uint32]int
-	for i := range f.offers {
-		for k := 0; f.txns[i].dropped && k < len(f.offers[i].Moves); k++ {
-			m := &f.offers[i].Moves[k]
-			if at == nil {
-				at = map[uint32]int{}
-			}
-			if _, known := at[m.Unit]; !known {
-				at[m.Unit], moves = len(moves), append(moves, wire.Move{Unit: m.Unit})
-			}
-			moves[at[m.Unit]].By.Sub(&moves[at[m.Unit]].By, &m.By)
+// planSubtractions sets what each cut is to lose, and returns how many moves that takes.
+func planSubtractions(offerings []offering) (moves int) {
+	var at []int // for each unit of one list, one more than its place in less
+	for k := range offerings {
+		f := &offerings[k]
+		f.drops, f.less, f.units = slices.ContainsFunc(f.txns, func(t *txn) bool { return t.dropped }), nil, nil
+		if !f.drops || !f.takesWrites() {
+			continue
 		}
-	}
-	return moves
-}
-
-func subtractions(offerings []offering) (moves int) {
-	for i := range offerings {
-		if offerings[i].takesWrites() {
-			moves += len(offerings[i].less())
+		at = append(at[:0], make([]int, len(f.list.Offers.Units))...)
+		for i := range f.offers {
+			for j := 0; f.txns[i].dropped && j < len(f.offers[i].Moves); j++ {
+				m := &f.offers[i].Moves[j]
+				if at[m.Unit] == 0 {
+					f.less = append(f.less, wire.Move{Unit: m.Unit})
+					at[m.Unit] = len(f.less)
+				}
+				by := &f.less[at[m.Unit]-1].By
+				by.Sub(by, &m.By)
+			}
 		}
+		moves += len(f.less)
 	}
 	return moves
 }
 
 // outcomeOf returns that of a cut if some of its offers are taken, or nil if none is. The others are yet to be subtracted.
-func outcomeOf(cut *ledger.Cut, offers []wire.Offer, all *wire.Commitment, isTaken func(offer int) bool) *ledger.Outcome {
-	outcome, taken := &ledger.Outcome{Sums: cut.Sums}, make([]wire.Fingerprint, 0, len(offers))
-	for i := range offers {
+func outcomeOf(cut *ledger.Cut, all *wire.Offers, isTaken func(offer int) bool) *ledger.Outcome {
+	outcome, taken := &ledger.Outcome{Sums: cut.Sums}, make([]wire.Fingerprint, 0, len(all.List))
+	for i := range all.List {
 		if !isTaken(i) {
 			continue
 		}
-		outcome.Taken.Add(int(offers[i].Part))
-		if taken = append(taken, offers[i].Fingerprint); offers[i].Writes() {
-			outcome.Data, outcome.Top = all.Data, all.Terms[1:] // The first term is the tag, which has done its job.
+		o := &all.List[i]
+		outcome.Taken.Add(int(o.Part))
+		if taken = append(taken, o.Fingerprint); o.Writes() {
+			outcome.Data, outcome.Top = all.All.Data, all.All.Terms[1:] // The first term is the tag, which has done its job.
 		}
 	}
 	if len(taken) == 0 {
@@ -68,6 +68,14 @@ func outcomeOf(cut *ledger.Cut, offers []wire.Offer, all *wire.Commitment, isTak
 	}
 	outcome.IDs = wire.CommittedIDs(cut.IDs, taken)
 	return outcome
+}
+
+// withAll returns the outcome of a cut that takes all the offers of a good list.
+func (l *List) withAll(cut *ledger.Cut) *ledger.Outcome {
+	if l.whole != nil && l.IDs == cut.IDs {
+		return l.whole
+	}
+	return outcomeOf(cut, l.Offers, func(int) bool { return true })
 }
 
 // Foresee gives a cut the second outcome that it most likely gets, in which all its offers are taken.
@@ -79,37 +87,38 @@ func (b *Book) Foresee(s *ledger.State, cut *ledger.Cut) bool {
 	} else if l.Head != cut.Head || l.verdict != good {
 		return l.Head == cut.Head && len(l.Offers.List) == 0
 	}
-	cut.Second = outcomeOf(cut, l.Offers.List, &l.Offers.All, func(int) bool { return true })
+	cut.Second = l.withAll(cut)
 	return true
 }
 
 // take gives each cut that has offers left the outcome with all of those.
-func take(offerings []offering) {
+func take(offerings []offering, compute func([]curve.Point, []curve.Sum)) {
 	var sums []curve.Sum
 	var results []*curve.Point // of each sum
 	for k := range offerings {
 		f := &offerings[k]
-		outcome := outcomeOf(f.cut, f.offers, f.all, func(i int) bool { return !f.txns[i].dropped })
-		if f.cut.Second = outcome; !f.takesWrites() {
+		if !f.drops {
+			f.cut.Second = f.list.withAll(f.cut)
 			continue
 		}
-		less := f.less()
-		if len(less) > 0 {
-			outcome.Top = slices.Clone(outcome.Top)
+		outcome := outcomeOf(f.cut, f.list.Offers, func(i int) bool { return !f.txns[i].dropped })
+		if f.cut.Second = outcome; len(f.less) == 0 {
+			continue
 		}
-		scalars := make([]curve.Scalar, len(less))
-		for level := 0; len(less) > 0 && level <= len(outcome.Top); level++ {
-			result, points := &outcome.Data, make([]curve.Point, len(less))
-			for i, m := range less {
-				if scalars[i], points[i] = m.By, f.units[m.Unit].Data; level > 0 {
-					result, points[i] = &outcome.Top[level-1], f.units[m.Unit].Terms[level]
+		outcome.Top = slices.Clone(outcome.Top)
+		scalars := make([]curve.Scalar, len(f.less))
+		for level := range 1 + len(outcome.Top) {
+			result, points := &outcome.Data, make([]curve.Point, len(f.less))
+			for i, m := range f.less {
+				if scalars[i], points[i] = m.By, f.units[i].Data; level > 0 {
+					result, points[i] = &outcome.Top[level-1], f.units[i].Terms[level]
 				}
 			}
 			sums, results = append(sums, curve.Sum{Start: *result, Points: points, Scalars: scalars}), append(results, result)
 		}
 	}
 	out := make([]curve.Point, len(sums))
-	curve.Sums(out, sums)
+	compute(out, sums)
 	for i := range out {
 		*results[i] = out[i]
 	}

@@ -1,6 +1,7 @@
 package offers
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -13,7 +14,7 @@ func TestT6AnEpochThatDropsTooMuchTakesNothingAndTheNextHasOnlyCalledParts(t *te
 	for dropped, want := range map[int]bool{maxSubtractions(): true, maxSubtractions() + 1: false} {
 		state := &ledger.State{Nodes: []*ledger.Node{nil, {Boot: 1}, {Boot: 1}}}
 		state.Shards = []*ledger.Shard{{ShardState: wire.ShardState{Primary: 1, Members: []wire.Peer{1, 2}}}}
-		o := &wire.Offers{Epoch: 1, All: wire.Commitment{Terms: make([]curve.Point, 1)}, Units: make([]wire.Commitment, dropped), List: []wire.Offer{
+		o := &wire.Offers{Epoch: 1, All: wire.Commitment{Terms: make([]curve.Point, 1)}, Units: slices.Repeat([]wire.Unit{wire.UnitOf(wire.Commitment{})}, dropped), List: []wire.Offer{
 			{Fingerprint: wire.Fingerprint{1}, Here: 1, Total: 1, Moves: make([]wire.Move, 1)},
 			{Part: 1, Fingerprint: wire.Fingerprint{2}, Here: 1, Total: 2, Moves: make([]wire.Move, dropped)},
 		}}

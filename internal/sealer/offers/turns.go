@@ -84,6 +84,16 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 	}
 }
 
+// waitingBytes is about what a listed part takes, with its share of the calls.
+const waitingBytes = 128
+
+func (t *turns) backlogBytes() (n int64) {
+	for _, own := range t.backlogs {
+		n += int64(cap(own.Parts)) * waitingBytes
+	}
+	return n
+}
+
 func (r *record) took(f wire.Fingerprint) bool {
 	t := r.txns[f]
 	return t != nil && !t.dropped
@@ -99,7 +109,7 @@ func (b *Book) AwaitsOffbeat() bool {
 	return false
 }
 
-// Calls follows Choose for a seal that was due at dueAt, and returns the nodes' turns.
+// Calls follows Adopt for a seal that was due at dueAt, and returns the nodes' turns.
 func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 	b.last.strides = map[wire.Peer]uint64{}
 	for node, own := range b.backlogs {
@@ -109,7 +119,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 			if p.InRound && !satOut {
 				own.offered += int(p.Work)
 			}
-			if p.InRound && !satOut && b.last.timely[p.Shard] {
+			if p.InRound && !satOut && b.last.shard(p.Shard).timely {
 				own.timely += int(p.Work)
 			}
 			return sheds.Has(p.Sender, p.Fingerprint) || b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
@@ -169,8 +179,8 @@ func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call,
 		if own.seals++; own.seals == backlogSeals {
 			delete(b.backlogs, node)
 		}
-		timeFor, room := own.measure(b.last.readyAt[node], dueAt)
-		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, own, room}
+		timeFor, room := own.measure(b.last.primary(node).readyAt, dueAt)
+		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.primary(node).unchecked, TimeFor: uint32(timeFor)}, own, room}
 		call.Sheds = b.shedsOf(node)
 		call.Shed = largest(call.Sheds)
 		calls = append(calls, call)

@@ -11,23 +11,15 @@ const fewUnits = 512
 // After a false unit, all are checked ahead for waryEpochs. Liars can thus delay only one seal in so many.
 const waryEpochs = 4096
 
-// A UnitCheck is given some units of each of some shards, and returns the indexes of those shards that have a false one.
+// A UnitCheck is given some units of each of some shards, and returns the ascending indexes of those shards that have a false one.
 type UnitCheck func(shards []uint32, units [][]commitment.Report) (bad []int)
 
 // subtracted returns the units that the cut's second outcome needs.
-func (f *offering) subtracted() (units []commitment.Report) {
-	if !f.takesWrites() {
-		return nil
-	}
-	for _, m := range f.less() {
-		units = append(units, commitment.Report(f.units[m.Unit]))
-	}
-	return units
-}
+func (f *offering) subtracted() []commitment.Report { return f.units }
 
 func (f *offering) allUnits() (units []commitment.Report) {
-	for _, unit := range f.units {
-		units = append(units, commitment.Report(unit))
+	for _, unit := range f.list.Offers.Units {
+		units = append(units, commitment.Report(unit.Open()))
 	}
 	return units
 }

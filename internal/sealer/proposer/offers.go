@@ -3,17 +3,15 @@ package proposer
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
-	"github.com/shardroot/shardroot/internal/sys/assert"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// This file runs the leader's checks of offers, and sends its turns. Package offers has the rest of T5 and T10.
+// This file runs the leader's checks of offers and its choice among them, and sends its turns. Package offers has the rest of T5 and T10.
 
 // offersPerCore is how many offers one round of checks gives a core, which takes about 40 ms.
 // The seal waits for no more than that, and leaves out the offers that are still unchecked (R3).
@@ -27,22 +25,12 @@ func (p *Proposer) checkOffers(done func()) {
 		done()
 		return
 	}
-	batches := min(p.env.Cores(), len(lists), (count+minCheckBatch-1)/minCheckBatch)
-	seeds, failed := make([][32]byte, batches), make([][]*offers.List, batches)
-	for i := range seeds {
-		_, _ = p.env.Rand().Read(seeds[i][:]) // It never fails.
-	}
-	assert.That(!p.checking, "one check of attestations or offers runs at a time")
-	p.checking = true
-	startedAt := p.env.Now()
-	p.env.Go(machine.Urgent, func() {
-		p.env.Parallel(batches, func(i int) {
-			some := lists[i*len(lists)/batches : (i+1)*len(lists)/batches]
-			failed[i] = offers.Misfits(p.config.Checker, some, rand.NewChaCha8(seeds[i]))
+	var misfits []*offers.List
+	p.work(func(w workers) {
+		misfits = spread(w, len(lists), count, func(from, to int, random *rand.ChaCha8) []*offers.List {
+			return offers.Misfits(p.config.Checker, lists[from:to], random)
 		})
 	}, func() {
-		p.checking, p.checkTime = false, p.checkTime+p.env.Now()-startedAt
-		misfits := slices.Concat(failed...)
 		offers.Judge(lists, misfits)
 		for _, l := range lists {
 			p.staged().await(l.Shard)
@@ -62,19 +50,39 @@ func (p *Proposer) warnOf(misfits []*offers.List) {
 	}
 }
 
-// choose gives a seal's cuts their second outcomes.
-func (p *Proposer) choose(seal *ledger.Seal) {
+// choose gives a seal's cuts their second outcomes, and then calls done.
+func (p *Proposer) choose(seal *ledger.Seal, done func(*offers.Choice)) {
 	granting := func(shard *ledger.Shard) bool { return p.config.Failover.Granting(shard, p.env.Now()) }
-	p.warnOf(p.offers.Choose(&p.ledger.State, seal, granting, func(shards []uint32, units [][]commitment.Report) []int {
-		var seed [32]byte
-		_, _ = p.env.Rand().Read(seed[:]) // It never fails.
-		return p.config.Checker.CheckLists(shards, units, rand.NewChaCha8(seed))
-	}))
+	choice := p.offers.Gather(&p.ledger.State, seal, granting)
+	if choice.Empty() {
+		done(choice)
+		return
+	}
+	p.choosing = true
+	p.work(func(w workers) {
+		choice.Make(func(shards []uint32, units [][]commitment.Report) []int {
+			return spread(w, len(shards), len(shards), func(from, to int, random *rand.ChaCha8) []int {
+				bad := p.config.Checker.CheckLists(shards[from:to], units[from:to], random)
+				for i := range bad {
+					bad[i] += from
+				}
+				return bad
+			})
+		}, func(out []curve.Point, sums []curve.Sum) {
+			spread(w, len(sums), len(sums), func(from, to int, _ *rand.ChaCha8) []struct{} {
+				curve.Sums(out[from:to], sums[from:to])
+				return nil
+			})
+		})
+	}, func() {
+		p.choosing = false
+		done(choice)
+	})
 }
 
 // callTurns follows the proposal of a seal that was due at dueAt, so a node has its turns before the notice (T10).
 func (p *Proposer) callTurns(seal *ledger.Seal, dueAt time.Duration) {
-	p.offers.Limit(p.env.Cores(), min(len(p.ledger.Nodes), len(p.ledger.Shards)), func() uint32 {
+	p.offers.Limit(offers.MostParts(p.env.Cores(), p.config.OfferBytes), min(len(p.ledger.Nodes), len(p.ledger.Shards)), func() uint32 {
 		var salt [4]byte
 		_, _ = p.env.Rand().Read(salt[:]) // It never fails.
 		return binary.LittleEndian.Uint32(salt[:])

@@ -49,8 +49,8 @@ func newPool(shards int, memoryBytes int64) pool {
 	return pool{shards: make([]shardCandidates, shards), mostCandidates: memoryBytes / candidateBytes}
 }
 
-// BacklogBytes returns about the memory of the attestations that wait beyond those of an ordinary epoch.
-func (p *Proposer) BacklogBytes() int64 { return p.pool.count * candidateBytes }
+// BacklogBytes returns about the memory of the attestations that wait beyond those of an ordinary epoch, and of the transactions.
+func (p *Proposer) BacklogBytes() int64 { return p.pool.count*candidateBytes + p.offers.HeldBytes() }
 
 // shardCandidates are one shard's candidates, in order of arrival.
 type shardCandidates struct {

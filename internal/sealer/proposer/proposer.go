@@ -50,7 +50,9 @@ type Config struct {
 	// Shards is how many shard numbers there are, and PoolBytes bounds the attestations that wait.
 	Shards    int
 	PoolBytes int64
-	Checker   *commitment.Checker
+	// OfferBytes is about the most that the transactions of one epoch may take.
+	OfferBytes int64
+	Checker    *commitment.Checker
 
 	Cadence  Cadence
 	Failover Failover
@@ -80,11 +82,12 @@ type Proposer struct {
 	proposed uint64       // the epoch that is on its way through the log
 	pending  ledger.Entry // what the next tick proposes
 
-	pool     pool
-	staging  staging
-	offers   offers.Book
-	checking bool
-	checkAt  time.Duration
+	pool    pool
+	staging staging
+	offers  offers.Book
+	// working says that a job is under way, and choosing that it is the choice for a seal.
+	working, choosing bool
+	checkAt           time.Duration
 	// How long the checks took for the coming seal, and for the last.
 	checkTime, lastCheckTime time.Duration
 
@@ -185,7 +188,9 @@ func (p *Proposer) Flush() bool {
 		p.pending.Registrations = pending.Registrations
 		return false
 	}
-	if len(pending.Registrations)+len(pending.Grants)+len(pending.Bans) > 0 {
+	if p.choosing {
+		p.pending = pending // Ahead of the seal, they could cost it all its transactions (T6).
+	} else if len(pending.Registrations)+len(pending.Grants)+len(pending.Bans) > 0 {
 		p.log.Propose(codec.Append(nil, &pending))
 	}
 	return true

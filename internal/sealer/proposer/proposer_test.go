@@ -53,7 +53,7 @@ func newScene(t *testing.T) *scene {
 		s.Time += clock.CheckInInterval // A clock first holds to its time for a while.
 	}
 	s.p = proposer.New(s.Env, proposer.Config{
-		Settings: &s.Settings, Shards: len(s.Shards), PoolBytes: 1 << 20, Checker: s.Setup.Checker, Cadence: s, Failover: s,
+		Settings: &s.Settings, Shards: len(s.Shards), PoolBytes: 1 << 20, OfferBytes: 1 << 20, Checker: s.Setup.Checker, Cadence: s, Failover: s,
 		Complete: func(*ledger.Seal) {}, ReviewHold: func(*ledger.State) map[wire.Peer]bool { return nil },
 		Health: health.NewTracker(s.Now, ledgertest.Interval), Clock: alone, Barred: func(uint64) bool { return s.barred },
 	})

@@ -2,7 +2,6 @@ package proposer
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -10,8 +9,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/cadence"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/offers"
 	"github.com/shardroot/shardroot/internal/sys/assert"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file checks the attestations ahead of each seal, and proposes the seal when the Cadence says so.
@@ -26,10 +25,8 @@ const (
 	checkAheadPause               = 80 * time.Millisecond
 	// A round also starts when earlyClaims have come, or in those parts lateClaims, so that little is left for the seal. A cut has three.
 	earlyClaims, lateClaims = 3 * 1024, 3 * 256
-	// minCheckBatch is the fewest reports that are worth a core and its pairings.
-	minCheckBatch = 256
-	// usualCutBytes sizes the buffer of a seal entry.
-	usualCutBytes = 352
+	// usualCutBytes is at least what a cut takes in an entry, with three top levels. Its second outcome takes less.
+	usualCutBytes = 368
 )
 
 // pace starts a check or a seal if it is time for one.
@@ -38,9 +35,9 @@ func (p *Proposer) pace() {
 	gap := p.config.Settings.SealGap()
 	checkAhead := min(max(2*p.lastCheckTime, gap/leastCheckPart), gap/mostCheckPart)
 	switch {
-	case p.checking || p.term == 0 || p.proposed > p.ledger.Epoch || p.ledger.Reseating != nil:
+	case p.working || p.term == 0 || p.proposed > p.ledger.Epoch || p.ledger.Reseating != nil:
 	case o.Due != cadence.None:
-		p.check(func() { p.config.Cadence.Tried(o.Due, p.seal(o.Due), p.env.Now()) })
+		p.check(func() { p.seal(o.Due) })
 	default:
 		if now >= o.BeatAt-interval/planAheadPart {
 			p.planAhead()
@@ -66,26 +63,17 @@ func (p *Proposer) check(then func()) {
 		done()
 		return
 	}
-	batches := min(p.env.Cores(), (len(candidates)+minCheckBatch-1)/minCheckBatch)
-	seeds := make([][32]byte, batches)
-	for i := range seeds {
-		_, _ = p.env.Rand().Read(seeds[i][:]) // It never fails.
-	}
-	failed := make([][]*candidate, batches)
-	assert.That(!p.checking, "one check of attestations or offers runs at a time")
-	p.checking = true
-	startedAt := p.env.Now()
-	p.env.Go(machine.Urgent, func() {
-		p.env.Parallel(batches, func(i int) {
-			failed[i] = p.misfits(candidates[i*len(candidates)/batches:(i+1)*len(candidates)/batches], rand.NewChaCha8(seeds[i]))
+	var failed []*candidate
+	p.work(func(w workers) {
+		failed = spread(w, len(candidates), len(candidates), func(from, to int, random *rand.ChaCha8) []*candidate {
+			return p.misfits(candidates[from:to], random)
 		})
 	}, func() {
-		p.checking, p.checkTime = false, p.checkTime+p.env.Now()-startedAt
 		for _, c := range candidates {
 			c.verdict = good
 			p.staged().await(c.Shard)
 		}
-		for _, c := range slices.Concat(failed...) {
+		for _, c := range failed {
 			p.pool.reject(c)
 			p.env.Log().Warn("an attestation's terms do not fit its commitment", "node", c.by.Node, "shard", c.Shard, "seq", c.Head.Seq)
 		}
@@ -117,37 +105,51 @@ func (p *Proposer) cuts() []ledger.Cut {
 	return p.pool.cuts(&p.ledger.State, p.ledger.JudgedFrom(p.config.Settings.JudgedLag()))
 }
 
-// seal proposes the next epoch with whatever is checked, and reports whether it did. It waits for no shard (R3).
-func (p *Proposer) seal(kind cadence.Kind) bool {
+// seal proposes the next epoch with whatever is checked, and tells the Cadence whether it did. It waits for no shard (R3).
+func (p *Proposer) seal(kind cadence.Kind) {
+	tried := func(proposed bool) { p.config.Cadence.Tried(kind, proposed, p.env.Now()) }
 	o, seal := p.outlook(), &ledger.Seal{Cuts: p.cuts(), Interim: true}
 	if kind == cadence.Beat {
 		seal = p.plan(seal.Cuts)
 	} else if o.Due != kind || len(seal.Cuts) == 0 && !p.pool.awaitsDate(&p.ledger.State) && !p.offers.AwaitsOffbeat() {
-		return false
+		tried(false)
+		return
 	}
-	if !p.propose(seal, o) {
-		return false
-	}
-	p.checkTime, p.lastCheckTime = 0, p.checkTime
-	return true
-}
-
-// propose makes seal the next epoch, and reports whether it is in the log.
-func (p *Proposer) propose(seal *ledger.Seal, o cadence.Outlook) bool {
+	term := p.term
 	now, dated := p.config.Clock.Now()
-	if p.log.Leading() != p.term || p.barred() || !dated {
-		return false
+	if p.log.Leading() != term || p.barred() || !dated {
+		tried(false)
+		return
 	}
 	seal.Epoch, seal.JudgedLag, seal.IDSeals = p.ledger.Epoch+1, p.config.Settings.JudgedLag(), p.config.Settings.IDSeals()
 	p.config.Clock.Date(seal, &p.ledger.State, now, o.Backdate)
 	p.config.Complete(seal)
-	p.choose(seal)
+	p.choose(seal, func(choice *offers.Choice) {
+		// Within one term, no other seal can have been applied meanwhile.
+		tried(p.log.Leading() == term && !p.barred() && p.propose(seal, choice, o.NextAt))
+	})
+}
+
+// propose makes a seal that was due at dueAt the next epoch, and reports whether it is in the log.
+func (p *Proposer) propose(seal *ledger.Seal, choice *offers.Choice, dueAt time.Duration) bool {
+	p.warnOf(p.offers.Adopt(choice))
 	short := p.staged().abridge(seal)
-	if !p.log.Propose(codec.Append(make([]byte, 0, (1+len(short.Cuts))*usualCutBytes), &ledger.Entry{Seal: short})) {
+	if !p.log.Propose(codec.Append(make([]byte, 0, entryBytes(short.Cuts)), &ledger.Entry{Seal: short})) {
 		return false
 	}
 	assert.That(p.proposed < seal.Epoch, "a leader proposes each epoch once in its term")
-	p.proposed = seal.Epoch
-	p.callTurns(seal, o.NextAt)
+	p.proposed, p.checkTime, p.lastCheckTime = seal.Epoch, 0, p.checkTime
+	p.callTurns(seal, dueAt)
 	return true
+}
+
+// entryBytes returns about the size of an entry with some cuts.
+func entryBytes[C ledger.Cut | ledger.StagedCut](cuts []C) int {
+	n := usualCutBytes
+	for i := range cuts {
+		if n += usualCutBytes; ledger.Cut(cuts[i]).Second != nil {
+			n += usualCutBytes
+		}
+	}
+	return n
 }

@@ -43,7 +43,7 @@ func (p *Proposer) stage() {
 			s.cuts[number] = &cuts[len(cuts)-1]
 		}
 	}
-	if s.waiting = s.waiting[:0]; len(cuts) > 0 && !p.log.Propose(codec.Append(make([]byte, 0, len(cuts)*usualCutBytes), &ledger.Entry{Staged: cuts})) {
+	if s.waiting = s.waiting[:0]; len(cuts) > 0 && !p.log.Propose(codec.Append(make([]byte, 0, entryBytes(cuts)), &ledger.Entry{Staged: cuts})) {
 		clear(s.cuts)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	maxRelayItems = 4096
 	// An item takes about itemBytes. An attestation takes attestationBytes more, and so does its report.
 	itemBytes, attestationBytes = 96, 512
+	// unitItemBytes of a unit count as one more.
+	unitItemBytes = 128
 )
 
 // An Outbox is not safe for concurrent use. Its zero value is empty.
@@ -121,7 +123,7 @@ func items(m wire.Relayed) int {
 		if a.Offers != nil {
 			n += len(a.Offers.List) + len(a.Offers.Failed)/16
 			for _, unit := range a.Offers.Units {
-				n += 1 + len(unit.Terms)/2
+				n += 1 + len(unit)/unitItemBytes
 			}
 		}
 	}

@@ -45,8 +45,9 @@ func (c *cluster) misreport(liar wire.Peer, lie func(*wire.Offer), rehash bool) 
 			if lie == nil {
 				offers.Units = slices.Clone(offers.Units)
 				for k := range offers.Units {
-					offers.Units[k].Terms = slices.Clone(offers.Units[k].Terms)
-					slices.Reverse(offers.Units[k].Terms)
+					unit := offers.Units[k].Open()
+					slices.Reverse(unit.Terms)
+					offers.Units[k] = wire.UnitOf(unit)
 				}
 			}
 			if rehash {
