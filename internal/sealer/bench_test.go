@@ -130,7 +130,7 @@ func newFleet(b *testing.B, r *registry) *fleet {
 	}
 	for _, info := range r.genesis.Sealers {
 		e := &liveEnv{fleet: f, id: info.ID, started: time.Now(), rand: rand.NewChaCha8([32]byte{byte(info.ID)}), events: make(chan func(), 1<<17)}
-		e.crowd = make(chan func(), 1<<17)
+		e.crowd, e.ports = make(chan func(), 1<<17), make(chan func(), 1<<17)
 		dir := b.TempDir()
 		err := sealer.Create(vfs.Default, dir, r.genesis)
 		if err == nil {
@@ -144,6 +144,7 @@ func newFleet(b *testing.B, r *registry) *fleet {
 	b.Cleanup(func() { stop(); f.running.Wait() })
 	for _, e := range f.sealers {
 		f.running.Go(e.run)
+		f.running.Go(e.decode)
 	}
 	for slices.ContainsFunc(f.sealers, func(e *liveEnv) bool { return e.sealer.State() == nil }) {
 		time.Sleep(machine.TickInterval)
@@ -157,9 +158,14 @@ func newFleet(b *testing.B, r *registry) *fleet {
 func (f *fleet) home(node wire.Peer) *liveEnv { return f.sealers[node.Number()%len(f.sealers)] }
 
 func (f *fleet) tell(from wire.Peer, m wire.Message) {
-	e, data := f.home(from), wire.Append(nil, m)
-	pprof.Do(f.ctx, e.labels("decoding"), func(context.Context) { m, _ = wire.DecodeCopy(data) })
-	e.crowd <- func() { e.sealer.Receive(from, m) }
+	e := f.home(from)
+	e.ports <- func() {
+		pprof.SetGoroutineLabels(f.ctx)
+		data := wire.Append(nil, m)
+		pprof.SetGoroutineLabels(pprof.WithLabels(f.ctx, e.labels("decoding")))
+		m, _ := wire.DecodeCopy(data)
+		e.crowd <- func() { e.sealer.Receive(from, m) }
+	}
 }
 
 func (f *fleet) pass(stage string) {
@@ -269,6 +275,7 @@ type liveEnv struct {
 	rand    *rand.ChaCha8
 	events  chan func()
 	crowd   chan func() // the nodes' messages, which other events overtake
+	ports   chan func() // those that are yet to be decoded
 	buffer  []byte
 	links   [5]chan []byte
 
@@ -293,6 +300,17 @@ func (e *liveEnv) handle(event func()) {
 	took := int64(time.Since(began))
 	e.busy.Add(took)
 	e.longest.Store(max(took, e.longest.Load()))
+}
+
+func (e *liveEnv) decode() {
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case f := <-e.ports:
+			f()
+		}
+	}
 }
 
 func (e *liveEnv) run() {

@@ -82,10 +82,28 @@ func (o *Offers) Walk(c *codec.C) {
 	codec.Uint(c, &o.Epoch)
 	o.Hash.Walk(c)
 	codec.Uint(c, &o.Work)
-	codec.List(c, &o.List)
+	o.walkList(c)
 	walkFingerprints(c, &o.Failed)
 	o.All.Walk(c)
 	codec.List(c, &o.Units)
+}
+
+// walkList has the offers that make one move share an allocation for it.
+func (o *Offers) walkList(c *codec.C) {
+	var room []Move
+	codec.Each(c, &o.List, func(c *codec.C, offer *Offer) {
+		if !c.Decoding() {
+			offer.Walk(c)
+			return
+		}
+		if len(room) == 0 {
+			room = make([]Move, cap(o.List)-len(o.List)+1)
+		}
+		offer.Moves, room = room[:0:1], room[1:]
+		if offer.Walk(c); !offer.Writes() {
+			offer.Moves = nil
+		}
+	})
 }
 
 // Sum returns the hash of all that a backup computes of o, which is all but the terms and the hint.

@@ -9,7 +9,6 @@
 package offers
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -170,54 +169,49 @@ func (b *Book) second(s *ledger.State, l *List) (first *List) {
 	return first
 }
 
-// Unchecked returns lists that would count in the next seal, if they were checked. It stops
-// once they have so many offers. They must then be passed to Misfits, and the result to Judge.
-func (b *Book) Unchecked(s *ledger.State, mostOffers int, now time.Duration) (lists []*List, offers int) {
+// offersPerReport is how many offers take as long to hash as one report takes to check.
+const offersPerReport = 16
+
+// Unchecked returns lists that would count in the next seal, if they were checked. It stops once they take as
+// long as so many reports. Each must then have its Reports checked, and be given to Judge.
+func (b *Book) Unchecked(s *ledger.State, mostReports int, now time.Duration) (lists []*List, reports int) {
 	b.unsettled = slices.DeleteFunc(b.unsettled, func(shard uint32) bool {
 		switch l := b.primary(s, shard); {
 		case l != nil && (l.verdict != unchecked || len(l.Offers.List) == 0):
 		case l == nil || b.second(s, l) == nil:
 			return false
-		case offers >= mostOffers:
+		case reports >= mostReports:
 			l.readyAt = now
 			return false
 		default:
 			l.readyAt = max(l.readyAt, b.second(s, l).readyAt)
 			b.unitsAhead += len(l.Offers.Units)
 			l.withUnits = s.Epoch < b.waryUntil || b.unitsAhead <= fewUnits
-			l.verdict, lists, offers = checking, append(lists, l), offers+len(l.Offers.List)
+			l.verdict, lists, reports = checking, append(lists, l), reports+1+len(l.Offers.List)/offersPerReport
+			if l.withUnits {
+				reports += len(l.Offers.Units)
+			}
 		}
 		b.heard[shard].unsettled = false
 		return true
 	})
-	return lists, offers
+	return lists, reports
 }
 
-// Misfits returns the lists that are not the attested ones, or have a commitment that fails condition 8. That goes for
-// the units too of the lists that Unchecked has chosen for that.
-// It may run in a job.
-func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (failed []*List) {
-	var attested []*List
-	var shards []uint32
-	var deltas [][]commitment.Report
-	for _, l := range lists {
-		if !wellFormed(l.Offers) || l.Offers.Sum() != l.Offers.Hash {
-			failed = append(failed, l)
-			continue
-		}
-		reports := []commitment.Report{commitment.Report(l.Offers.All)}
-		for i := 0; l.withUnits && i < len(l.Offers.Units); i++ {
-			reports = append(reports, commitment.Report(l.Offers.Units[i].Open()))
-		}
-		if slices.ContainsFunc(l.Offers.List, func(o wire.Offer) bool { return o.Writes() }) && len(l.Offers.All.Terms) > 0 {
-			l.whole = outcomeOf(&ledger.Cut{IDs: l.IDs}, l.Offers, func(int) bool { return true })
-		}
-		attested, shards, deltas = append(attested, l), append(shards, l.Shard), append(deltas, reports)
+// Reports returns the commitments of l that must pass condition 8, with its units if Unchecked has chosen so.
+// It returns nil if l is not the attested list. It may run in a job.
+func (l *List) Reports() []commitment.Report {
+	if len(l.Offers.All.Terms) == 0 || !wellFormed(l.Offers) || l.Offers.Sum() != l.Offers.Hash {
+		return nil
 	}
-	for _, i := range checker.CheckLists(shards, deltas, random) {
-		failed = append(failed, attested[i])
+	if slices.ContainsFunc(l.Offers.List, func(o wire.Offer) bool { return o.Writes() }) {
+		l.whole = outcomeOf(&ledger.Cut{IDs: l.IDs}, l.Offers, func(int) bool { return true })
 	}
-	return failed
+	reports := []commitment.Report{commitment.Report(l.Offers.All)}
+	for i := 0; l.withUnits && i < len(l.Offers.Units); i++ {
+		reports = append(reports, commitment.Report(l.Offers.Units[i].Open()))
+	}
+	return reports
 }
 
 // wellFormed reports whether offers ascend, and name only earlier ones and their own units.
@@ -239,12 +233,9 @@ func wellFormed(all *wire.Offers) bool {
 	return true
 }
 
-// Judge records that of the lists which were checked, all but failed are good.
-func Judge(checked, failed []*List) {
-	for _, l := range checked {
+// Judge records whether l has passed its check.
+func (l *List) Judge(passed bool) {
+	if l.verdict = bad; passed {
 		l.verdict = good
-	}
-	for _, l := range failed {
-		l.verdict = bad
 	}
 }

@@ -132,8 +132,8 @@ func (b *Book) Adopt(c *Choice) (liars []*List) {
 	if len(c.lists) == 0 && len(b.favoured) == 0 {
 		return nil
 	}
-	if Judge(nil, c.liars); len(c.liars) > 0 {
-		b.waryUntil = epoch + waryEpochs
+	for _, l := range c.liars {
+		l.verdict, b.waryUntil = bad, epoch+waryEpochs
 	}
 	b.last.shards, b.last.primaries = make([]shardRecord, len(b.heard)), map[wire.Peer]*primaryRecord{}
 	for _, l := range c.lists {

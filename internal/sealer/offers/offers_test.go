@@ -95,7 +95,7 @@ type round struct {
 	seal            ledger.Seal
 	primary, backup [shards]wire.Attestation
 	backer          wire.Peer
-	mostOffers      int
+	mostReports     int
 	granting        bool
 	book            *offers.Book
 }
@@ -104,7 +104,7 @@ type round struct {
 // transaction's name, with - if it is doomed instead, or with a + for each epoch of its favour, or a ~ if that is blamed.
 func (d *desk) seal(parts string, spoil func(*round)) string {
 	d.Helper()
-	r := round{seal: ledger.Seal{Epoch: d.state.Epoch + 1}, backer: 2, mostOffers: 100, book: &d.Book}
+	r := round{seal: ledger.Seal{Epoch: d.state.Epoch + 1}, backer: 2, mostReports: 100, book: &d.Book}
 	texts := strings.Split(parts, "|")
 	for i, text := range texts {
 		shard, head, plain := uint32(i), wire.Position{Seq: r.seal.Epoch}, d.times(uint32(i), 100)
@@ -123,8 +123,11 @@ func (d *desk) seal(parts string, spoil func(*round)) string {
 		d.Hear(&d.state, ledger.NodeBoot{Node: 1}, &r.primary[i], 0)
 		d.Hear(&d.state, ledger.NodeBoot{Node: r.backer}, &r.backup[i], 0)
 	}
-	lists, _ := d.Unchecked(&d.state, r.mostOffers, 0)
-	offers.Judge(lists, offers.Misfits(d.setup.Checker, lists, rand.NewChaCha8([32]byte{1})))
+	lists, _ := d.Unchecked(&d.state, r.mostReports, 0)
+	for _, l := range lists {
+		reports := l.Reports()
+		l.Judge(reports != nil && d.setup.Checker.CheckLists([]uint32{l.Shard}, [][]commitment.Report{reports}, rand.NewChaCha8([32]byte{1})) == nil)
+	}
 	foreseen := slices.Clone(r.seal.Cuts)
 	for i := range foreseen {
 		d.Foresee(&d.state, &foreseen[i])
@@ -222,7 +225,7 @@ func TestOffersThatMustNotCount(t *testing.T) {
 		"a later need":       func(r *round) { r.primary[1].Offers.List[0].Needs = []uint16{1}; rehash(r) },
 		"a later checker":    func(r *round) { r.primary[1].Offers.List[0].Checkers = []uint16{2000}; rehash(r) },
 		"a part too high":    func(r *round) { r.primary[1].Offers.List[1].Part = wire.MaxParts; rehash(r) },
-		"unchecked":          func(r *round) { r.mostOffers = 2 },
+		"unchecked":          func(r *round) { r.mostReports = 1 },
 		"a grant":            func(r *round) { r.granting = true },
 		"a hand-back":        func(r *round) { r.seal.Changes = []ledger.Change{{Kind: ledger.HandBack, Shard: 1}} },
 		"an unattested sum":  func(r *round) { r.primary[1].Offers.All = r.primary[1].Offers.Units[0].Open() },

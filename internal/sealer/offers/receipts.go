@@ -20,7 +20,7 @@ func (l cutList) received() bool {
 }
 
 // noteQueued takes a whole transaction that has found no room.
-func (r *record) noteQueued(w *waiter, places map[uint32]int) {
+func (r *record) noteQueued(w *waiter, places []int) {
 	for _, p := range w.parts {
 		receipt := &r.shard(p.Shard).receipt
 		i := slices.IndexFunc(w.parts, func(other waitingPart) bool { return other.at != p.at && other.lacksRoom(places) })

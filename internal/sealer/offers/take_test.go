@@ -26,7 +26,7 @@ func TestT6AnEpochThatDropsTooMuchTakesNothingAndTheNextHasOnlyCalledParts(t *te
 			b.Hear(state, ledger.NodeBoot{Node: node}, &wire.Attestation{Offers: o}, 0)
 		}
 		lists, _ := b.Unchecked(state, 1, 0)
-		Judge(lists, nil)
+		lists[0].Judge(true)
 		b.HearBacklog(state, 1, &wire.Backlog{Room: 100}, 0)
 		seal := &ledger.Seal{Epoch: 1, Cuts: make([]ledger.Cut, 1)}
 		b.Choose(state, seal, func(*ledger.Shard) bool { return false }, func([]uint32, [][]commitment.Report) []int { return nil })

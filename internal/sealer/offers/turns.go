@@ -23,8 +23,9 @@ const crowdedPart = 16
 const fillPercent = 85
 
 type turns struct {
-	backlogs   map[wire.Peer]*backlog
-	incomplete map[wire.Fingerprint]bool // as the last round ended
+	backlogs     map[wire.Peer]*backlog
+	shardNumbers int                       // more than any that those name
+	incomplete   map[wire.Fingerprint]bool // as the last round ended
 	// tooManyDropped says that the last seal had no time to subtract its dropped offers.
 	tooManyDropped bool
 	shedding
@@ -47,11 +48,11 @@ type Call struct {
 
 // A waiter is one transaction, as the backlogs show it.
 type waiter struct {
-	*wire.WaitingPart // the first
-	parts             []waitingPart
-	here              int // operations
-	rank              uint8
-	ahead             int // what its sender's earlier ones take
+	wire.WaitingPart // the first
+	parts            []waitingPart
+	here             int // operations
+	rank             uint8
+	room             [usualParts]waitingPart
 }
 
 type waitingPart struct {
@@ -76,7 +77,7 @@ func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now
 	if before := b.backlogs[from]; before != nil && before.SitsOut(b.last.epoch) && m.SitsOut(b.last.epoch) {
 		own.heardAt = before.heardAt // Its round began before the last seal.
 	}
-	b.backlogs[from] = own
+	b.backlogs[from], b.shardNumbers = own, max(b.shardNumbers, len(s.Shards))
 	for i := range own.Parts {
 		if p := &own.Parts[i]; p.InRound && !own.SitsOut(s.Epoch+1) {
 			b.expected.Add(int(p.Shard))
@@ -146,7 +147,7 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 		}
 		return true
 	})
-	places := map[uint32]int{}
+	places := make([]int, b.shardNumbers)
 	for _, w := range inOrder(whole) {
 		if w.takeRoom(places) {
 			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Called })
@@ -173,7 +174,12 @@ func (b *Book) planRound(calls []*Call) {
 }
 
 func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call, waiters []*waiter) {
-	byName := map[wire.Fingerprint]*waiter{}
+	parts := 0
+	for _, own := range b.backlogs {
+		parts += len(own.Parts)
+	}
+	byName := make(map[wire.Fingerprint]*waiter, parts/(usualParts-1))
+	var spare []waiter
 	for _, node := range slices.Sorted(maps.Keys(b.backlogs)) {
 		own := b.backlogs[node]
 		if own.seals++; own.seals == backlogSeals {
@@ -188,7 +194,11 @@ func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call,
 			p := &own.Parts[i]
 			w := byName[p.Fingerprint]
 			if w == nil {
-				w = &waiter{WaitingPart: p, rank: b.favoured[p.Fingerprint].rank}
+				if len(spare) == 0 {
+					spare = make([]waiter, min(parts, txnsAtOnce))
+				}
+				w, spare = &spare[0], spare[1:]
+				w.WaitingPart, w.parts, w.rank = *p, w.room[:0], b.favoured[p.Fingerprint].rank
 				byName[p.Fingerprint], waiters = w, append(waiters, w)
 			}
 			w.parts, w.here = append(w.parts, waitingPart{p, call}), w.here+int(p.Here)
@@ -212,17 +222,27 @@ func (b *backlog) measure(readyAt, dueAt time.Duration) (timeFor, room int) {
 // inOrder has the senders take turns, each with its favoured transactions and then its oldest.
 func inOrder(waiters []*waiter) []*waiter {
 	slices.SortFunc(waiters, func(a, b *waiter) int {
-		return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.IDEpoch, b.IDEpoch), wire.CompareFingerprints(a.Fingerprint, b.Fingerprint))
-	})
-	taken := map[uint64]int{}
-	for _, w := range waiters {
-		w.ahead = taken[w.Sender]
-		for _, p := range w.parts {
-			taken[w.Sender] += int(max(p.Work, p.Places))
+		if order := cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.IDEpoch, b.IDEpoch)); order != 0 {
+			return order
 		}
+		return wire.CompareFingerprints(a.Fingerprint, b.Fingerprint)
+	})
+	type place struct{ ahead, index int } // ahead is what its sender's earlier ones take
+	taken, places := map[uint64]int{}, make([]place, len(waiters))
+	for i, w := range waiters {
+		takes := 0
+		for _, p := range w.parts {
+			takes += int(max(p.Work, p.Places))
+		}
+		places[i] = place{taken[w.Sender], i}
+		taken[w.Sender] += takes
 	}
-	slices.SortStableFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.ahead, b.ahead) })
-	return waiters
+	slices.SortFunc(places, func(a, b place) int { return cmp.Or(a.ahead-b.ahead, a.index-b.index) })
+	ordered := make([]*waiter, len(waiters))
+	for i, p := range places {
+		ordered[i] = waiters[p.index]
+	}
+	return ordered
 }
 
 // isWhole reports whether all of w's parts wait or have just been offered. It is given what the offers show, or nil.
@@ -241,12 +261,12 @@ func (w *waiter) isWhole(offered *txn) bool {
 }
 
 // lacksRoom reports whether the node or the shard of p is full. places has what each shard has given.
-func (p waitingPart) lacksRoom(places map[uint32]int) bool {
+func (p waitingPart) lacksRoom(places []int) bool {
 	return p.at.room <= 0 || places[p.Shard] >= wire.MaxParts
 }
 
 // takeRoom reports whether all of w's nodes and shards have room left, and if so takes its share.
-func (w *waiter) takeRoom(places map[uint32]int) bool {
+func (w *waiter) takeRoom(places []int) bool {
 	if slices.ContainsFunc(w.parts, func(p waitingPart) bool { return p.lacksRoom(places) }) {
 		return false
 	}

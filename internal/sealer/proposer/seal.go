@@ -1,12 +1,11 @@
 package proposer
 
 import (
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/cadence"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
@@ -23,8 +22,11 @@ const (
 	// checks took, but between these parts of the gap between two seals.
 	leastCheckPart, mostCheckPart = 5, 2
 	checkAheadPause               = 80 * time.Millisecond
-	// A round also starts when earlyClaims have come, or in those parts lateClaims, so that little is left for the seal. A cut has three.
+	// A round also starts when earlyClaims have come, or in the least of those parts lateClaims, so that little is left for the seal. A cut has three.
 	earlyClaims, lateClaims = 3 * 1024, 3 * 256
+	// A round has offers for up to offerReports on each core. The seal waits for no more than that, and leaves out those that are still
+	// unchecked (R3). Leaving a list out costs far more than checking it, since the partners of its offers must be subtracted.
+	offerReports = 8192
 	// usualCutBytes is at least what a cut takes in an entry, with three top levels. Its second outcome takes less.
 	usualCutBytes = 368
 )
@@ -37,67 +39,71 @@ func (p *Proposer) pace() {
 	switch {
 	case p.working || p.term == 0 || p.proposed > p.ledger.Epoch || p.ledger.Reseating != nil:
 	case o.Due != cadence.None:
-		p.check(func() { p.seal(o.Due) })
+		p.check(p.pool.unchecked(&p.ledger.State), minBatch, func() { p.seal(o.Due) })
 	default:
 		if now >= o.BeatAt-interval/planAheadPart {
 			p.planAhead()
 		}
-		late := now >= o.NextAt-checkAhead
-		if p.stage(); late && (now >= p.checkAt || p.pool.fresh >= lateClaims) || p.pool.fresh >= earlyClaims {
+		late, last := now >= o.NextAt-checkAhead, now >= o.NextAt-gap/leastCheckPart
+		if p.stage(); late && now >= p.checkAt || last && p.pool.fresh >= lateClaims || p.pool.fresh >= earlyClaims {
 			p.checkAt = now + checkAheadPause
-			p.check(p.pace)
+			p.check(p.pool.unchecked(&p.ledger.State), maxBatch, p.pace)
 		} else if now >= max(o.NextAt-gap*2/3, p.checkAt) && p.offers.Any() {
 			p.checkAt = min(now+checkAheadPause, o.NextAt-checkAhead)
-			p.checkOffers(p.pace) // Nothing overtakes those, and a backlog brings far more than the last epoch had.
+			p.check(nil, maxBatch, p.pace) // Nothing overtakes offers, and a backlog brings far more than the last epoch had.
 		}
 	}
 }
 
 func (p *Proposer) outlook() cadence.Outlook { return p.config.Cadence.Outlook(p.env.Now()) }
 
-// check gives a verdict to each shard's best candidate, next to offers, and calls then.
-func (p *Proposer) check(then func()) {
-	done := func() { p.checkOffers(then) }
-	candidates := p.pool.unchecked(&p.ledger.State)
-	if len(candidates) == 0 {
-		done()
+// check gives a verdict to some candidates and to the offers that wait for one, and calls then. A core gets at least so many reports.
+func (p *Proposer) check(candidates []*candidate, batch int, then func()) {
+	most := offerReports * p.env.Cores()
+	lists, reports := p.offers.Unchecked(&p.ledger.State, most, p.env.Now())
+	if len(candidates)+len(lists) == 0 {
+		then()
 		return
 	}
-	var failed []*candidate
+	// Each item has the reports of one shard number: the lists, the candidates, and the upper halves of those that split.
+	halves := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return c.Split == nil })
+	owners := slices.Concat(candidates, halves)
+	var failed []int
 	p.work(func(w workers) {
-		failed = spread(w, len(candidates), len(candidates), func(from, to int, random *rand.ChaCha8) []*candidate {
-			return p.misfits(candidates[from:to], random)
+		failed = w.misfits(len(lists)+len(owners), reports+len(owners), batch, func(i int) (uint32, []commitment.Report) {
+			if i < len(lists) {
+				return lists[i].Shard, lists[i].Reports()
+			}
+			c := owners[i-len(lists)]
+			if i < len(lists)+len(candidates) {
+				return c.Shard, []commitment.Report{commitment.Report(c.Commitment)}
+			}
+			return c.Split.Child, []commitment.Report{commitment.Report(c.Split.Commitment)}
 		})
 	}, func() {
+		for _, l := range lists {
+			l.Judge(true)
+			p.staged().await(l.Shard)
+		}
 		for _, c := range candidates {
 			c.verdict = good
 			p.staged().await(c.Shard)
 		}
-		for _, c := range failed {
+		for _, i := range failed {
+			if i < len(lists) {
+				lists[i].Judge(false)
+				p.warnOf(lists[i])
+				continue
+			}
+			c := owners[i-len(lists)]
 			p.pool.reject(c)
 			p.env.Log().Warn("an attestation's terms do not fit its commitment", "node", c.by.Node, "shard", c.Shard, "seq", c.Head.Seq)
 		}
-		done()
-	})
-}
-
-// misfits returns the candidates that fail condition 8, for either half of a split.
-func (p *Proposer) misfits(candidates []*candidate, random *rand.ChaCha8) (failed []*candidate) {
-	var owners []*candidate
-	var shards []uint32
-	var reports []commitment.Report
-	add := func(c *candidate, shard uint32, m wire.Commitment) {
-		owners, shards, reports = append(owners, c), append(shards, shard), append(reports, commitment.Report(m))
-	}
-	for _, c := range candidates {
-		if add(c, c.Shard, c.Commitment); c.Split != nil {
-			add(c, c.Split.Child, c.Split.Commitment)
+		if reports >= most {
+			p.checkAt = 0 // More are waiting.
 		}
-	}
-	for _, i := range p.config.Checker.CheckReports(shards, reports, random) {
-		failed = append(failed, owners[i])
-	}
-	return failed
+		then()
+	})
 }
 
 // cuts returns what the next seal can have.
@@ -132,7 +138,9 @@ func (p *Proposer) seal(kind cadence.Kind) {
 
 // propose makes a seal that was due at dueAt the next epoch, and reports whether it is in the log.
 func (p *Proposer) propose(seal *ledger.Seal, choice *offers.Choice, dueAt time.Duration) bool {
-	p.warnOf(p.offers.Adopt(choice))
+	for _, liar := range p.offers.Adopt(choice) {
+		p.warnOf(liar)
+	}
 	short := p.staged().abridge(seal)
 	if !p.log.Propose(codec.Append(make([]byte, 0, entryBytes(short.Cuts)), &ledger.Entry{Seal: short})) {
 		return false
