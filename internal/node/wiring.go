@@ -120,7 +120,7 @@ func (n *Node) connectReports() {
 	n.complaints = complaints.New(complaints.Config{
 		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Start: loadHost{n}, Late: n.delay.Behind, Delay: n.queue.Delay,
 	})
-	n.timeline = timeline.New(n.env, n.shards)
+	n.timeline = timeline.New(n.env, n.shards, n.delay.Usual)
 	n.lags = lagging.NewMeter(n.env, n.session, n.shards, n.peers, n.recovery.PinTooLarge)
 }
 

@@ -5,7 +5,7 @@
 
 The first call preloads $WORK/saved. Each run starts from a copy of that, and writes new keys.
 """
-import json, os, re, shutil, signal, subprocess as sp, sys, threading, time, urllib.request
+import json, os, random, re, shutil, signal, subprocess as sp, sys, threading, time, urllib.request
 
 E = os.environ.get
 program, work = os.path.realpath(sys.argv[1]), E('WORK')
@@ -13,7 +13,7 @@ C, saved, shards, seconds = work + '/c', work + '/saved', E('SHARDS', '192'), in
 *servers, aside = map(str, sorted(os.sched_getaffinity(0)))
 on_servers, on_load = ['taskset', '-c', E('SERVER_CORES', ','.join(servers))], ['taskset', '-c', E('LOAD_CORES', aside)]
 bench = [program, 'bench', '--config', C + '/client.json', '--json', '--verify', '0.01', '--sorted']
-live, over = [], threading.Event()
+live, over, pause = [], threading.Event(), float(E('PAUSE', '0.2'))
 
 
 def start():
@@ -47,6 +47,13 @@ def govern(shares):
         os.kill(p['pid'], signal.SIGCONT)
 
 
+def stall(p, share):
+    """Stops a node for a share of the time, in pauses of random lengths."""
+    draw = random.Random(share).expovariate
+    while not over.wait(draw(share / (1 - share) / pause)):
+        os.kill(p['pid'], signal.SIGSTOP), time.sleep(min(draw(1 / pause), 4 * pause)), os.kill(p['pid'], signal.SIGCONT)
+
+
 def metric(p, name):
     try:
         return sum(float(x) for x in re.findall(r'^shardroot_' + name + r'(?:\{.*\})? (\S+)', urllib.request.urlopen(p['url'] + '/metrics', timeout=2).read().decode(), re.M))
@@ -65,7 +72,7 @@ try:
     all = json.load(open(C + '/processes.json'))
     nodes = [p for p in all if p['role'] == 'node']
     run = on_load + bench + ['--seed', str(os.getpid()), '--records', '50000']
-    sp.run(run + ['--duration', '0'], check=True, stdout=sp.DEVNULL)
+    sp.run(run + ['--preload-rate', E('RATE', '9000'), '--duration', '0'], check=True, stdout=sp.DEVNULL)
     begin = int(time.time()) + 3
     live.append(load := sp.Popen(run + ['--round', '1', '--rate', E('RATE', '9000'), '--start-at', str(begin), '--duration', f'{seconds}s', '--interval', '2s'], stdout=sp.PIPE))
     time.sleep(begin + 6 - time.time())
@@ -77,13 +84,15 @@ try:
     left = [float(x) / 100 for x in E('LEFT', '').split()]
     governor = threading.Thread(target=govern, args=([(p, usual * x) for p, x in zip(nodes[1::4], left)],))
     governor.start()
+    for p, x in zip(nodes[1::4], E('STOLEN', '').split()):
+        threading.Thread(target=stall, args=(p, float(x) / 100)).start()
     off = [nodes[int(i) - 1] for i in E('OFF', '').split()]
     for tick in range(12, seconds, 4):
         time.sleep(max(0, begin + tick - time.time()))
         for p in off:
-            if tick == 24:
+            if tick == 28:
                 os.kill(p['pid'], signal.SIGKILL)
-            elif tick == 84:
+            elif tick == 28 + int(E('OFF_SECONDS', '60')):
                 live.append(sp.Popen(on_servers + p['command'], stderr=open(f"{C}/logs/{p['name']}.again", 'w')))
         if E('WATCH'):
             print(tick, *[' '.join('%3d' % (metric(p, name.split('*')[0]) * float((name + '*1').split('*')[1])) for p in nodes) + ' |' for name in E('WATCH').split()], flush=True)
@@ -95,6 +104,6 @@ try:
     print('late, %   ', *['%3.0f' % r['late_acks_percent'] for r in rows[4:]])
     print({k: round(whole[k], 2) for k in ('ack_max_ms', 'late_acks_percent', 'late_reads_percent', 'refused', 'wrong_answers', 'sealed_per_cpu_s')}, 'leads', leads)
 finally:
-    over.set(), time.sleep(0.1), stop()
+    over.set(), time.sleep(4 * pause), stop()
     E('KEEP') and shutil.copytree(C + '/logs', E('KEEP'), dirs_exist_ok=True)
     shutil.rmtree(C, ignore_errors=True)

@@ -45,13 +45,14 @@ type epoch struct {
 type Recorder struct {
 	env        machine.Env
 	shards     *shards.Table
+	delay      func() time.Duration
 	on         bool
 	unreadable []epoch
 }
 
-// New returns a Recorder.
-func New(env machine.Env, table *shards.Table) *Recorder {
-	return &Recorder{env: env, shards: table, on: env.Log().Enabled(context.Background(), slog.LevelDebug)}
+// New returns a Recorder, whose lines also have the node's delay.
+func New(env machine.Env, table *shards.Table, delay func() time.Duration) *Recorder {
+	return &Recorder{env: env, shards: table, delay: delay, on: env.Log().Enabled(context.Background(), slog.LevelDebug)}
 }
 
 // Observe notes the stages that the batches of s have passed since the last call.
@@ -115,7 +116,7 @@ func (e *epoch) add(f followed, sealed bool) {
 // The times in an epoch's line are milliseconds from its notice.
 func (r *Recorder) Readable() {
 	for _, e := range r.unreadable {
-		line := []any{"epoch", e.number, "batches", e.led, "writes", e.writes, "missed", e.missed}
+		line := []any{"epoch", e.number, "batches", e.led, "writes", e.writes, "missed", e.missed, "delay", r.delay().Milliseconds()}
 		stage := func(name string, at time.Duration) {
 			if at != 0 {
 				line = append(line, name, (at - e.notice).Milliseconds())
