@@ -52,7 +52,7 @@ func (n *Node) review() {
 	n.delay.Wait(n.log.Waited())
 	n.queue.Review(n.peers.FewBehind(true))
 	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
-	if n.log.Slow() || n.delay.Behind() || n.recovery.Starting() || !n.peers.AllWell() {
+	if n.log.Slow() || !n.delay.Prompt() || n.recovery.Starting() || !n.peers.AllWell() {
 		n.schedule.Hurry()
 	}
 	n.links.Review()

@@ -87,7 +87,7 @@ try:
     for p, x in zip(nodes[1::4], E('STOLEN', '').split()):
         threading.Thread(target=stall, args=(p, float(x) / 100)).start()
     off = [nodes[int(i) - 1] for i in E('OFF', '').split()]
-    for tick in range(12, seconds, 4):
+    for tick in range(12, seconds, int(E('STEP', '4'))):
         time.sleep(max(0, begin + tick - time.time()))
         for p in off:
             if tick == 28:

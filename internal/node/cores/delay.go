@@ -11,6 +11,9 @@ import (
 // A node counts as behind for behindGaps after its delay was a whole gap.
 const behindGaps = 8
 
+// A batch that has waited for company has one part in promptPart of the gap left.
+const promptPart = 5
+
 // A Delay measures how long the node takes over the work for one seal. That is the length of its round, and the longest that a
 // batch then waited for a core, for its check or for the disk. Neither would do alone: a round takes its shards at the pace
 // of the node, so a full node may have no queue, and one that leads nothing has no round. See journal/one-delay.md.
@@ -18,9 +21,9 @@ type Delay struct {
 	env machine.Env
 	gap time.Duration
 
-	since       time.Duration // when this gap began
-	round, wait time.Duration // the longest in it
-	past        [3]time.Duration
+	since       time.Duration    // when this gap began
+	round, wait time.Duration    // the longest in it
+	past, waits [3]time.Duration // of the last gaps, newest first
 	behindUntil time.Duration
 }
 
@@ -53,15 +56,20 @@ func (d *Delay) Sealed() {
 
 func (d *Delay) endGap() {
 	d.past = [...]time.Duration{d.round + d.wait, d.past[0], d.past[1]}
+	d.waits = [...]time.Duration{d.wait, d.waits[0], d.waits[1]}
 	d.since, d.round, d.wait = d.env.Now(), 0, 0
 }
 
 // Usual returns the median of the last three gaps, so that one stall counts for nothing and two do.
-func (d *Delay) Usual() time.Duration {
-	sorted := d.past
-	slices.Sort(sorted[:])
-	return sorted[1]
+func (d *Delay) Usual() time.Duration { return median(d.past) }
+
+func median(three [3]time.Duration) time.Duration {
+	slices.Sort(three[:])
+	return three[1]
 }
+
+// Prompt reports whether a batch that the node has kept waiting for company would still make its seal.
+func (d *Delay) Prompt() bool { return !d.Behind() && median(d.waits) <= d.gap/promptPart }
 
 // Percent returns Usual as a share of the gap, up to 100.
 func (d *Delay) Percent() uint8 { return uint8(min(100, 100*d.Usual()/d.gap)) }

@@ -52,7 +52,7 @@ func (ps *Set) Vital(s *shards.Shard) bool {
 }
 
 // Sources lists the nodes to repair a shard from, best first: those known to
-// hold it, and among them backups before the primary, which is busier. A replica that is only behind
+// hold it, and among them backups before the primary, which is usually busier. A replica that is only behind
 // turns to learners after the members, since a new copy cannot tell what has changed.
 func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
 	state := s.State()
@@ -70,6 +70,8 @@ func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
 		case id == state.Primary:
 			primary = append(primary, id)
 		case !s.Is(recovery.Absent) && !slices.Contains(state.Members, id):
+			copies = append(copies, id)
+		case p != nil && ps.busierThan(p, state.Primary):
 			copies = append(copies, id)
 		default:
 			best = append(best, id)
@@ -91,6 +93,13 @@ func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
 		}
 	}
 	return sources
+}
+
+// busierThan reports whether p has said that it has far less time than another peer.
+func (ps *Set) busierThan(p *Peer, id wire.Peer) bool {
+	const farPercent = 25
+	other := ps.byID[id]
+	return other != nil && !other.Pulse.Behind && (p.Pulse.Behind || int(p.Pulse.BusyPercent) > int(other.Pulse.BusyPercent)+farPercent)
 }
 
 // CopyStalled reports whether this node has nobody to copy s from, or has just failed to.

@@ -18,6 +18,9 @@ import (
 // maxUnreadable bounds the epochs that wait to be logged.
 const maxUnreadable = 16
 
+// transit is about how long before a seal an attestation must leave.
+const transit = 50 * time.Millisecond
+
 // stages has the times at which a batch, or the last of several, passed each. Zero is for not yet.
 type stages struct{ closed, durable, computed time.Duration }
 
@@ -27,6 +30,7 @@ type followed struct {
 	seq    uint64
 	writes int
 	led    bool
+	missed bool
 }
 
 var unsealed = shards.NewLocal[[]followed]()
@@ -36,9 +40,11 @@ type epoch struct {
 	notice, age time.Duration
 
 	led, writes, missed int
-	first               time.Duration // when the first of the led batches was closed
-	last                stages        // of the led batches
-	backed              time.Duration // when the last of the others that were ready by the seal became so
+	// Of those that missed, so many were not ready on this node in time, and so many had missed a seal before.
+	unready, again int
+	first          time.Duration // when the first of the led batches was closed
+	last           stages        // of the led batches
+	backed         time.Duration // when the last of the others that were ready by the seal became so
 }
 
 // A Recorder belongs to a node's loop.
@@ -88,7 +94,8 @@ func (r *Recorder) Sealed(number uint64, age time.Duration) {
 	}
 	e := epoch{number: number, notice: r.env.Now(), age: age}
 	for _, s := range r.shards.All() {
-		for _, f := range *unsealed(s) {
+		for i := range *unsealed(s) {
+			f := &(*unsealed(s))[i]
 			e.add(f, f.seq <= s.State().Cut.Seq)
 		}
 		*unsealed(s) = slices.DeleteFunc(*unsealed(s), func(f followed) bool { return f.seq <= s.State().Cut.Seq })
@@ -96,7 +103,7 @@ func (r *Recorder) Sealed(number uint64, age time.Duration) {
 	r.unreadable = append(r.unreadable[max(0, len(r.unreadable)-maxUnreadable):], e)
 }
 
-func (e *epoch) add(f followed, sealed bool) {
+func (e *epoch) add(f *followed, sealed bool) {
 	sealedAt := e.notice - e.age
 	switch ready := max(f.durable, f.computed); {
 	case f.led && sealed:
@@ -106,7 +113,12 @@ func (e *epoch) add(f followed, sealed bool) {
 		e.led, e.writes = e.led+1, e.writes+f.writes
 		e.last = stages{max(e.last.closed, f.closed), max(e.last.durable, f.durable), max(e.last.computed, f.computed)}
 	case f.led && f.closed < sealedAt:
-		e.missed++
+		if e.missed++; f.missed {
+			e.again++
+		}
+		if f.missed = true; f.durable == 0 || f.computed == 0 || ready > sealedAt-transit {
+			e.unready++
+		}
 	case sealed && f.durable > 0 && f.computed > 0 && ready < sealedAt:
 		e.backed = max(e.backed, ready)
 	}
@@ -116,7 +128,7 @@ func (e *epoch) add(f followed, sealed bool) {
 // The times in an epoch's line are milliseconds from its notice.
 func (r *Recorder) Readable() {
 	for _, e := range r.unreadable {
-		line := []any{"epoch", e.number, "batches", e.led, "writes", e.writes, "missed", e.missed, "delay", r.delay().Milliseconds()}
+		line := []any{"epoch", e.number, "batches", e.led, "writes", e.writes, "missed", e.missed, "unready", e.unready, "again", e.again, "delay", r.delay().Milliseconds()}
 		stage := func(name string, at time.Duration) {
 			if at != 0 {
 				line = append(line, name, (at - e.notice).Milliseconds())

@@ -48,7 +48,7 @@ func (a *Arbiter) HandBacks(seal *ledger.Seal, attester Attester, most int, now 
 	for number, shard := range a.state.Shards {
 		switch next := preferring[uint32(number)]; {
 		case shard == nil || len(handbacks) >= most:
-		case next != 0:
+		case next != 0 && next != shard.Members[0]:
 			// It would rather have a beat to make its terms, but writes are late meanwhile.
 			if shard.Primary != 0 && a.rescues(shard, next) && a.mayTakeOver(shard, next) {
 				handbacks = a.handBack(handbacks, shard, next, seal, attester, now)

@@ -97,6 +97,7 @@ func (r *round) weighPaces() {
 		// Readers would take whatever time a surging node's primaries left, and more caches are on their way.
 		n.Behind = n.Behind && !h.surging
 		n.SlowProcessor = r.lastingly(h, n.SlowProcessor && !h.surging) || n.Behind
+		h.slow = n.SlowProcessor || n.SlowDisk
 		p.pressed, p.unreachable, p.lagging = n.Behind || n.SlowDisk, n.Unreachable, n.Lagging
 		if r.earlier == 0 {
 			p.carried = h.carried
@@ -124,7 +125,7 @@ func (r *round) weighPaces() {
 				p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
 			}
 		}
-		if slow := n.SlowDisk || n.SlowProcessor; slow && h.leads < meanLeads*tolerance {
+		if h.slow && h.leads < meanLeads*tolerance {
 			p.slowEpochs++
 		} else if p.slowEpochs > 0 {
 			p.slowEpochs--

@@ -80,7 +80,7 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	if s.repairing = s.repairing || standsBy; !holds && !r.health.Stalled(to.ID, s.Shard.Shard) {
 		r.accountCopy(s, to)
 	}
-	if holds && standsBy && !s.quorumLost() && !r.givenUp(s, from) && (!from.unwanted() || !r.keepsSites(s, from, to)) {
+	if holds && standsBy && !s.quorumLost() && !r.waitsForSlow(s) && !r.givenUp(s, from) && (!from.unwanted() || !r.keepsSites(s, from, to)) {
 		return false
 	}
 	if s.moving, s.copying = true, s.copying || !holds; !holds {
@@ -92,6 +92,13 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	s.copying = true
 	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.NodeBoot{nodeBoot}, HoldsSeq: s.Cut.Seq})
 	return true
+}
+
+// waitsForSlow reports whether s has a member that is slow, beside one that is away. Each of its seals then waits for
+// the slow one, since a learner cannot attest.
+func (r *round) waitsForSlow(s *shard) bool {
+	return slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return !r.host(p).up }) &&
+		slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).up && r.host(p).slow })
 }
 
 // justRestarted reports whether no holder of s has been up for as long as a restart takes. A learner that is

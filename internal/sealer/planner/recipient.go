@@ -28,6 +28,8 @@ const (
 	peerCost = 0.05
 	// crowdCost is the same for a pair that takes a node past usualPeers.
 	crowdCost = 1
+	// slowCost is the same for each mean node's primaries that a slow node has had to give up.
+	slowCost = 0.5
 	// tightCost is the same for a node that is lagging or too small for a pin, and outweighs all else.
 	// doubtCost, for one that was just long away, comes next.
 	tightCost, doubtCost = 1e6, 1e4
@@ -176,7 +178,7 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 			return false
 		}
 		pairs, crowding := r.newPeers(s, from, to)
-		cost := to.forecast() + r.meanForecast*(peerCost*float64(pairs)+crowdCost*float64(crowding))
+		cost := to.forecast() + r.meanForecast*(peerCost*float64(pairs)+crowdCost*float64(crowding)+slowCost*r.paces[to.ID.Number()].handicap)
 		if s.misses(from) && slices.Contains(s.Leaving, to.ID) {
 			cost -= formerGain * r.meanForecast
 		}

@@ -118,6 +118,8 @@ type host struct {
 	dialable, shutIn bool
 	// unbroken says that it has been up since about when this leader began to plan.
 	unbroken bool
+	// slow says that its delay is long, and far longer than the others'.
+	slow bool
 
 	lapse    ledger.Lapse
 	downFor  uint64 // the count of that, unless it is back
