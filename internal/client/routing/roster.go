@@ -31,6 +31,8 @@ const (
 	// A cache that keeps a read for leaveTime is left for a member, unless another cache answers. While it is cold, that is for coldLeaveTime,
 	// which is longer than a live one waits for a page.
 	leaveTime, coldLeaveTime = 800 * time.Millisecond, 2500 * time.Millisecond
+	// Reads that wait for a member when the caches come stay there for up to stripsPatience, until their owners are known.
+	stripsPatience = 400 * time.Millisecond
 	// A member gets no such read while memberReads wait for it.
 	memberReads = 2
 	// A cache keeps its reads through one stall that is shorter than longStall, since its neighbour would have to fetch their pages.
@@ -364,6 +366,9 @@ func (r *Route) Relief(key []byte, epoch httpwire.Optional, from *remote.Node) *
 	strip, holders := roster.stripOf(key), min(reach, len(roster.serving))
 	first, second := roster.pair(key, strip, at)
 	if roster.wide && slices.Contains(roster.members, from) {
+		if roster.fences == nil && r.spreadOf().inUse.Load() == nil && at < roster.warmAt-int64(warmTime-stripsPatience) {
+			return from
+		}
 		return first
 	} else if epoch.Set || roster.wide && !roster.jammed && from == second && from.LatestBacklog() < remote.ShortQueue {
 		return nil

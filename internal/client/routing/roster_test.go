@@ -2,7 +2,6 @@ package routing
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/sys/wait"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const testMembers, testKeys, longQueue = 3, 256, 8 * remote.ShortQueue
@@ -124,20 +122,35 @@ func TestACrowdDividesTheKeysByStripsUnlessItIsAfterOne(t *testing.T) {
 	}
 }
 
-// A reader has no strips until it has read twice and then asked for them. Each read that strays has a second cache fetch its page.
-func TestTheFirstReadsOfACrowdGoToTheirKeysOwners(t *testing.T) {
-	const caches, readers = 64, 200
-	strays := 0
-	for key := range readers {
-		r := hotRoute(caches, caches)
-		r.spread.Store(nil)
-		strays += oneIf(firstAsked(r, key) != testMembers+key*caches/testKeys)
-	}
-	var shown error
-	if strays > readers/10 {
-		shown = fmt.Errorf("of %d readers' first reads, %d went to another cache", readers, strays)
-	}
-	known.Bug(t, "hot-shard-starts-cold", shown)
+// Each read that strays has a second cache fetch its page, and each client of a crowd has a backlog when the caches come.
+func TestTheBacklogOfACrowdGoesToItsKeysOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		const caches = 64
+		var strips fences
+		for key := 1; key < testKeys; key++ {
+			strips = append(strips, []byte{byte(key)})
+		}
+		for _, come := range []bool{true, false} {
+			r := hotRoute(caches, caches)
+			r.roster.Store(nil)
+			r.spread.Store(&spread{next: [][]byte{{7}, {200}}})
+			moved := func(key int) int { return slices.Index(r.Holders, r.Relief([]byte{byte(key)}, httpwire.Optional{}, r.Holders[0])) }
+			if got := moved(100); got != 0 {
+				t.Errorf("before the strips came, a read moved to holder %d", got)
+			}
+			if time.Sleep(rosterLife); come {
+				r.strips.fences.Store(&strips)
+			} else {
+				time.Sleep(stripsPatience)
+			}
+			for key := range testKeys {
+				if got := moved(key); got < testMembers || come && got != testMembers+key*caches/testKeys {
+					t.Fatalf("the strips came: %v, and key %d then moved to holder %d", come, key, got)
+				}
+			}
+		}
+	})
 }
 
 func oneIf(b bool) int {
