@@ -42,6 +42,7 @@ type Shard struct {
 type Traffic struct {
 	Reads    atomic.Uint64
 	Refusing atomic.Bool
+	far      farMisses
 }
 
 // following is what the loop knows of a cached shard. It outlasts a change of its route.

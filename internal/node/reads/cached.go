@@ -154,17 +154,41 @@ type cachedKey struct {
 	wait   cache.Wait
 }
 
-// lookInCache finds what proves a key, or has it fetched.
-func (s *Service) lookInCache(waits patience, c *cachedKey, epoch uint64, key []byte) (err error) {
+// lookInCache finds what proves a key, or has it fetched. A lone key's reader can be referred to its owner instead.
+func (s *Service) lookInCache(waits patience, c *cachedKey, epoch uint64, key []byte, lone bool) (err error) {
 	if c.cut, err = s.cachedCut(waits, epoch, key); err != nil {
 		return err
 	}
 	if c.missed = !s.cfg.Cache.Look(c.cut, key, &c.Found); c.missed && waits != anyWait {
 		return ErrAlone
-	} else if c.missed {
-		c.wait = s.cfg.Cache.Fetch(c.cut, key)
+	} else if !c.missed {
+		return nil
 	}
+	if lone && !s.cfg.Cache.Has(c.cut, key) {
+		if refusal := s.referral(s.cfg.Cache.Refers(key), errAnothers); refusal != nil {
+			return refusal
+		}
+	}
+	c.wait = s.cfg.Cache.Fetch(c.cut, key)
 	return nil
+}
+
+var errAnothers = errors.New("another cache has that key")
+
+// referral returns a refusal that names some caches, or nil if it can name none.
+func (s *Service) referral(caches []wire.Peer, why error) *httpwire.Error {
+	var nodes []httpwire.Node
+	for _, p := range caches {
+		if node, ok := s.Address(p); ok {
+			nodes = append(nodes, node)
+		}
+	}
+	if nodes == nil {
+		return nil
+	}
+	refusal := httpwire.Errorf(httpwire.Unavailable, "%v", why)
+	refusal.Nodes = nodes
+	return refusal
 }
 
 // awaitCache waits for all that lookInCache has had fetched.
@@ -224,13 +248,7 @@ func (s *Service) toOwner(v *view, key []byte, err error) *httpwire.Error {
 	if version == nil || !wire.SparesMembers(len(holders.Caches), len(holders.Members)) {
 		return nil
 	}
-	node, ok := s.Address(cache.OwnerAmong(holders.Caches, h.strips.Of(version), key))
-	if !ok {
-		return nil
-	}
-	refusal := httpwire.Errorf(httpwire.Unavailable, "%v", err)
-	refusal.Nodes = []httpwire.Node{node}
-	return refusal
+	return s.referral([]wire.Peer{cache.OwnerAmong(holders.Caches, h.strips.Of(version), key)}, err)
 }
 
 var errLongRange = errors.New("a cache serves only short ranges")

@@ -103,7 +103,7 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 		l, w := &lookups[i], &wanted[i]
 		if l.Err == nil && s.isCached(b.waits, l.Epoch, l.Key) {
 			if l.Err = b.noteLow(nil, &low); l.Err == nil {
-				l.Err = s.lookInCache(b.waits, &w.cached, l.Epoch, l.Key)
+				l.Err = s.lookInCache(b.waits, &w.cached, l.Epoch, l.Key, len(b.sizes) == 1)
 			}
 			if w.err = l.Err; l.Err == nil && queue == nil {
 				queue = s.lines.lineOf(nil)

@@ -333,3 +333,23 @@ func TestAMembersOwnReadersWaitForAnyWorkThatItsCachesDo(t *testing.T) {
 		t.Errorf("while it opened a state for the homes it answered %v, want a referral to the key's owner", err)
 	}
 }
+
+func TestACacheRefersRandomReadersToTheOwnerAndServesAPopularKey(t *testing.T) {
+	const caches, reads = 24, 4
+	h := newHotCluster(t, caches, func(l *layout) { l.pageRecords = 2 })
+	h.seals(2)
+	first, last := h.process(h.shard().Caches[0]), keyName(keyCount-1)
+	for key := keyCount / 2; key < keyCount-4; key += 4 {
+		owner := referral(h.ask(first, h.keyAt(h.epoch()-1, keyName(key))))
+		if i := slices.Index(h.shard().Caches, owner); i < key*caches/keyCount-2 || i > key*caches/keyCount+2 {
+			t.Fatalf("the reader of key %d was referred to cache %d", key, i)
+		} else if err := h.ask(h.process(owner), h.keyAt(h.epoch()-1, keyName(key))); err != nil {
+			t.Fatalf("the owner of key %d answered %v", key, err)
+		}
+	}
+	for i := range reads {
+		if err := h.ask(first, h.keyAt(h.epoch()-1, last)); (err == nil) != (i == reads-1) {
+			t.Errorf("read %d of one key: %v", i, err)
+		}
+	}
+}
