@@ -55,6 +55,7 @@ const (
 	// A machine that is over fullBusy would keep its readers waiting, so one that caches another shard already comes first.
 	fullBusy = 0.7
 	// The fullest one in shunnedPart of the machines, if they are over that, cache only for a shard that has under fewCaches.
+	// So do the slowest, unless they have time to spare.
 	shunnedPart = 4
 	// maxCached bounds the shards that gain caches in one epoch.
 	maxCached = 8
@@ -260,14 +261,14 @@ func (h *host) machine() machine {
 	return machine{strings.TrimRight(h.Addr, "0123456789"), h.Domain}
 }
 
-// shunnedFrom returns how much of a machine may be taken before it is among the fullest.
-func (r *round) shunnedFrom() float64 {
-	taken := []float64{0}
+// usualBound returns the most that a measure comes to on all but one in shunnedPart of the hosts.
+func (r *round) usualBound(of func(*host) float64) float64 {
+	all := []float64{0}
 	for _, h := range r.lightest {
-		taken = append(taken, h.taken)
+		all = append(all, of(h))
 	}
-	slices.Sort(taken)
-	return max(fullBusy, taken[len(taken)-1-len(r.lightest)/shunnedPart])
+	slices.Sort(all)
+	return all[len(all)-1-len(r.lightest)/shunnedPart]
 }
 
 // chooseCaches makes up a shortfall. It takes the lightest nodes, first those that have nothing to do with a hot shard
@@ -285,7 +286,8 @@ func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
 		}
 	}
 	const all = math.MaxFloat32
-	shunned := r.shunnedFrom()
+	mostTaken := max(fullBusy, r.usualBound(func(h *host) float64 { return h.taken }))
+	mostDelay := max(easyDelay, r.usualBound(func(h *host) float64 { return h.delay }))
 	// A hot spot that has just moved away leaves every machine looking busy, and a
 	// shard that got only a few caches would wait for those before it got more.
 	for _, pass := range [...]struct {
@@ -297,7 +299,7 @@ func (r *round) chooseCaches(short shortfall) (chosen []wire.Peer) {
 				break
 			}
 			m := h.machine()
-			if h.taken-busy[m]/r.capacity(h) > pass.loaded || h.taken > shunned && (count >= fewCaches || pass.busiest < all) {
+			if shunned := h.taken > mostTaken || h.delay > mostDelay; h.taken-busy[m]/r.capacity(h) > pass.loaded || shunned && (count >= fewCaches || pass.busiest < all) {
 				continue
 			}
 			if taken[m] || busy[m] > pass.busiest*r.capacity(h) || pass.busiest == 0 && h.caching || slices.Contains(s.Leaving, h.ID) ||

@@ -355,3 +355,20 @@ func TestTheFullestMachinesCacheNoneOfFourHotShards(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowNodesCacheOnlyIfFewOthersAreLeft(t *testing.T) {
+	t.Parallel()
+	w, slow := askedWorld(t, 2, 25_000, 700, 2500), func(p wire.Peer) bool { return p%5 == 0 }
+	heat := w.heat
+	w.heat, w.pace = nil, func(p wire.Peer) wire.Pace {
+		return wire.Pace{MachinePercent: 45, BusyPercent: uint8(25 + 30*oneIf(slow(p)))}
+	}
+	w.run(3)
+	w.heat = heat
+	w.run(1)
+	for number := range uint32(2) {
+		if caches := w.Shard(number).Caches; len(caches) < 2*overrunGrowth || slices.ContainsFunc(caches, slow) {
+			t.Errorf("shard %d has the caches %v, want many, and no multiple of five", number, caches)
+		}
+	}
+}
