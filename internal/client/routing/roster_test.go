@@ -135,7 +135,9 @@ func TestTheBacklogOfACrowdGoesToItsKeysOwners(t *testing.T) {
 			r := hotRoute(caches, caches)
 			r.roster.Store(nil)
 			r.spread.Store(&spread{next: [][]byte{{7}, {200}}})
-			moved := func(key int) int { return slices.Index(r.Holders, r.Relief([]byte{byte(key)}, httpwire.Optional{}, r.Holders[0])) }
+			moved := func(key int) int {
+				return slices.Index(r.Holders, r.Relief([]byte{byte(key)}, httpwire.Optional{}, r.Holders[0]))
+			}
 			if got := moved(100); got != 0 {
 				t.Errorf("before the strips came, a read moved to holder %d", got)
 			}
