@@ -151,6 +151,15 @@ func reshapes(batch *replica.Batch) bool {
 // Compute runs in a job. It applies each task's batches, then does the curve
 // work of all of them together.
 func (c *Computer) Compute(tasks []*Task) {
+	var held []*store.Held
+	for _, t := range tasks {
+		if h := t.offering.Hold(t.from.Version); h != nil {
+			held = append(held, h)
+		}
+	}
+	if len(held) > 0 {
+		c.store.Hold(held)
+	}
 	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *Task) bool {
 		t.err = c.apply(t)
 		return t.err != nil

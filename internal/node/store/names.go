@@ -23,6 +23,8 @@ type (
 	PageRoom = pages.PageRoom
 	// A Trial works out what the parts of transactions would do.
 	Trial = pages.Trial
+	// Held has the pages that a trial will need.
+	Held = pages.Held
 	// A Move is how far one of them changes a slot.
 	Move = pages.Move
 )

@@ -29,6 +29,7 @@ type Offering struct {
 	wanted  bool
 	earlier []offers.Plain
 	made    *offers.List
+	held    *store.Held // for the last batch, if it is to get offers
 }
 
 func isProvisional(b *replica.Batch) bool {
@@ -54,6 +55,15 @@ func Plan(store *store.Store, s *shards.Shard, from *replica.Batch, batches []*r
 	return o
 }
 
+// Hold returns the pages that the offers will need, for the job to read with those of its other shards, or nil.
+// The run starts from v.
+func (o *Offering) Hold(v *store.Version) *store.Held {
+	if o.wanted {
+		o.held = &store.Held{Of: v, Parts: o.batches[len(o.batches)-1].Body.Parts()}
+	}
+	return o.held
+}
+
 // Visits returns the parts of a batch whose pages are split or merged with its plain writes, as they were until format 5.
 func Visits(body *wire.Batch) []wire.Txn {
 	if requests := body.Action.(*wire.Requests); requests.Provisional || len(requests.Parts) == 0 {
@@ -71,7 +81,11 @@ func widest(body *wire.Batch) []wire.Txn {
 func (o *Offering) TryParts(results []replica.Computed, i int) (err error) {
 	r, batch := &results[i], o.batches[i]
 	requests := batch.Body.Action.(*wire.Requests)
-	if r.Trial, err = o.store.Try(r.Version, widest(&batch.Body)); err != nil {
+	var held *store.Held
+	if i == len(o.batches)-1 {
+		held = o.held
+	}
+	if r.Trial, err = o.store.TryHeld(r.Version, widest(&batch.Body), held); err != nil {
 		return err
 	}
 	r.Met, r.Effects = r.Trial.Met, withVersions(&batch.Body, r.Trial.Changes)

@@ -62,6 +62,7 @@ type manner struct {
 	keepsFences bool
 	// guesses says that the version may have other writes of the same batch already, and that the batch may come to nothing.
 	guesses bool
+	held    *Held // or nil
 }
 
 func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) (*Version, []bool, error) {

@@ -26,7 +26,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	var g gather.Gatherer
 	for k := range drafts {
 		d := &drafts[k]
-		if d.present || d.multiproof != nil {
+		if d.present || d.multiproof != nil || b.held.has(d) {
 			continue
 		}
 		if b.memory.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
@@ -59,7 +59,9 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 			prefetch.Value(next.crown)
 			prefetch.Slice(next.past[len(next.past):min(cap(next.past), len(next.past)+rows.EntryBytes)])
 		}
-		if d := &drafts[k]; !d.present && d.multiproof == nil {
+		if d := &drafts[k]; !d.present && d.multiproof == nil && b.held.has(d) {
+			b.lend(d)
+		} else if !d.present && d.multiproof == nil {
 			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
 				return g.Explain(err)
 			}

@@ -88,7 +88,7 @@ func (t *Trial) Guess() (*Version, [][]Move, error) {
 		for _, op := range round {
 			*writes = append(*writes, wire.Write{Key: op.Key, Value: op.Value, Delete: op.Kind == wire.OpDelete})
 		}
-		next, _, err := t.memory.apply(v, all.Seq, *writes, manner{visitsFrom: len(round), keepsFences: true, guesses: true})
+		next, _, err := t.memory.apply(v, all.Seq, *writes, manner{visitsFrom: len(round), keepsFences: true, guesses: true, held: t.held})
 		if clear(*writes); err != nil {
 			return nil, nil, err
 		}
@@ -116,6 +116,7 @@ func (t *Trial) Guess() (*Version, [][]Move, error) {
 			all.Changes = append(all.Changes, *c)
 		}
 	}
+	t.held = nil
 	*g = guess{version: t.after(all, v.Values(), v.Totals()), moves: moves}
 	return g.version, moves, nil
 }

@@ -34,6 +34,7 @@ type Trial struct {
 
 	memory *Memory
 	from   *Version
+	held   *Held   // or nil
 	found  []found // in key order
 	// arranged is nil until Arrange.
 	arranged *Version
@@ -49,7 +50,10 @@ type found struct {
 }
 
 // Try reads the pages that parts name, and tests their conditions.
-func (s *Memory) Try(v *Version, parts []wire.Txn) (*Trial, error) {
+func (s *Memory) Try(v *Version, parts []wire.Txn) (*Trial, error) { return s.TryHeld(v, parts, nil) }
+
+// TryHeld is Try with some of those pages at hand. The trial keeps them until its Guess.
+func (s *Memory) TryHeld(v *Version, parts []wire.Txn, held *Held) (*Trial, error) {
 	keys := make([][]byte, 0, len(parts))
 	for i := range parts {
 		own := parts[i].Own()
@@ -58,7 +62,7 @@ func (s *Memory) Try(v *Version, parts []wire.Txn) (*Trial, error) {
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	t := &Trial{Met: make([]bool, len(parts)), memory: s, from: v}
+	t := &Trial{Met: make([]bool, len(parts)), memory: s, from: v, held: held}
 	if err := t.read(slices.CompactFunc(keys, bytes.Equal)); err != nil {
 		return nil, err
 	}
@@ -84,6 +88,7 @@ func (t *Trial) read(keys [][]byte) error {
 	}
 	b := t.memory.newApplication(v, v.Seq())
 	defer b.end()
+	b.held = t.held
 	t.found = make([]found, 0, len(keys))
 	for group := range slices.Chunk(slices.Compact(slices.Clone(places)), b.cache.sizes.Together()) {
 		b.dirty = b.dirty[:0]
@@ -144,7 +149,7 @@ func (t *Trial) Arrange(parts []wire.Txn, favoured int) error {
 		n := t.find(key).pageRecords
 		return deletes || n <= most/4 || n > most // Otherwise the page is known not to be due.
 	})
-	next, _, err := t.memory.apply(v, v.Seq()+1, visits, manner{})
+	next, _, err := t.memory.apply(v, v.Seq()+1, visits, manner{held: t.held})
 	if err != nil {
 		return err
 	}
