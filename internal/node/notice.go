@@ -54,7 +54,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.schedule.Sealed(m)
 	n.delay.Sealed()
 	n.parts.Sealed(n.env.Now() - n.schedule.SealedAt())
-	n.commits.Lull(n.env.Now() + n.session.Interval()/10)
+	n.commits.Lull(n.schedule.Lull())
 	if m.Interim {
 		n.appeals.InterimSealed()
 	} else {

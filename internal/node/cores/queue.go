@@ -1,6 +1,7 @@
 package cores
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// JobWrites fill the curve kernel's lanes, so a job takes shards until it has that many.
 	JobWrites = 768
+	// A shard is ahead of others in the queue by headStart for each rank of its Stake.
+	headStart = 250 * time.Millisecond
 	// maxYield is for how long spare work gives way to what a seal needs, outside a round.
 	maxYield = 1200 * time.Millisecond
 )
@@ -128,10 +131,17 @@ func (q *Queue[T]) next(phase pace.Phase) (w waitingShard) {
 	return w
 }
 
+// sortByStake lets offers and dated batches go before plain writes, which have the next seal too.
+func (q *Queue[T]) sortByStake() {
+	from := func(w waitingShard) time.Duration { return w.since - time.Duration(w.shard.Stake())*headStart }
+	slices.SortStableFunc(q.waiting[ForSeal], func(a, b waitingShard) int { return cmp.Compare(from(a), from(b)) })
+}
+
 // Start gives each free core a job.
 func (q *Queue[T]) Start(phase pace.Phase) {
 	for q.Waiting() && q.running < q.env.Cores() {
 		var j job[T]
+		q.sortByStake()
 		for q.Waiting() && j.writes < JobWrites {
 			if w := q.next(phase); q.work.TakesLong(w.shard) {
 				q.long = append(q.long, w.shard)

@@ -35,6 +35,7 @@ const (
 type Budget struct {
 	least                    float64 // the floor of a round that has one gap between seals
 	floor, limit, calmEpochs float64
+	beside                   float64 // the floor that plain writes give
 	proven                   float64 // the most work that has been in time, and has not been late since
 	wasLate                  bool    // the last epoch with any work
 
@@ -54,7 +55,7 @@ func NewBudget(interval time.Duration, cores int) *Budget {
 
 // SetGaps says for how many gaps between seals a round can work. The floor is for each of them.
 func (b *Budget) SetGaps(gaps float64) {
-	b.floor = b.least * max(1, gaps)
+	b.floor = max(b.least*max(1, gaps), b.beside)
 	b.limit = max(b.limit, b.floor)
 }
 
@@ -62,6 +63,10 @@ func (b *Budget) SetGaps(gaps float64) {
 func LeastBudget(interval time.Duration) float64 {
 	return float64(interval*floorPercent/100) / float64(assumedWriteCost)
 }
+
+// Beside says how many plain writes the last round had. To cut the parts to less than half as much work
+// would gain little time, and leave a backlog of them that never drains.
+func (b *Budget) Beside(plain int) { b.beside = float64(plain) / 2 }
 
 // Restrain keeps a round from trying much more than has been in time. It is for a round that plain writes may have to follow.
 // It may have as much work as the last round's plain writes were, which shows what the links carry, if the cores have the capacity.

@@ -83,11 +83,11 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 		o.heldBack = o.heldBack || m.owed >= 1
 		m.speed.unfinishedBytes = int64(m.waiting * m.writeBytes)
 		if m.now%machine.TickInterval == 0 && m.now >= m.rounds.Due() {
-			m.rounds.Take(m.now, func(shard int, inRound bool) {
+			m.rounds.Take(m.now, func(shard int, turn Turn) {
 				for _, w := range m.open[shard] {
 					m.closed = append(m.closed, modelWrite{w.takenAt, m.now})
 				}
-				if o.batches += 1 / float64(shards*epochs); !inRound {
+				if o.batches += 1 / float64(shards*epochs); turn == Early {
 					o.early += len(m.open[shard])
 				}
 				m.open[shard] = nil
@@ -166,7 +166,7 @@ func TestARoundLeavesNoOldWriteAndNoPartsToTheNext(t *testing.T) {
 		r.HasParts(c.parts, 0)
 		r.Sealed(gap, gap)
 		for now := gap; now < 2*gap; now += machine.TickInterval {
-			r.Take(now, func(int, bool) { closed++ })
+			r.Take(now, func(int, Turn) { closed++ })
 		}
 		if closed != c.want {
 			t.Errorf("%s: the round closed %d shards, want %d", name, closed, c.want)
@@ -202,7 +202,7 @@ func TestALateNoticeRepeatsTheRoundOnlyForParts(t *testing.T) {
 		}
 		before := r.Phase()
 		r.Took(0, &in, 1)
-		if r.Take(now, func(int, bool) { closed++ }); before != Closing && r.Phase() == Closing {
+		if r.Take(now, func(int, Turn) { closed++ }); before != Closing && r.Phase() == Closing {
 			rounds++
 		}
 	}
@@ -267,7 +267,7 @@ func TestRoundsGoOnWithoutNotices(t *testing.T) {
 	var in Intake
 	for now := time.Duration(0); now < 5*interval; now += machine.TickInterval {
 		r.Took(0, &in, 1)
-		r.Take(now, func(int, bool) { rounds++ })
+		r.Take(now, func(int, Turn) { rounds++ })
 	}
 	if rounds != 10 {
 		t.Errorf("got %d rounds in 5 beats", rounds)
@@ -423,7 +423,7 @@ func TestOnlyAShortRoundTakesShardsWithTheSameBackupsTogether(t *testing.T) {
 		}
 		var routes []int
 		for now := time.Duration(0); now < gap; now += machine.TickInterval {
-			r.Take(now, func(s int, _ bool) { routes = append(routes, s%3) })
+			r.Take(now, func(s int, _ Turn) { routes = append(routes, s%3) })
 		}
 		if len(routes) != shards || len(slices.Compact(slices.Clone(routes))) != want {
 			t.Errorf("a round of %d writes took the routes %v, want %d runs", writes, routes, want)
@@ -442,7 +442,7 @@ func TestAShortRoundTakesARouteInOneStepUnlessThatIsLong(t *testing.T) {
 		}
 		steps := map[time.Duration]bool{}
 		for now := time.Duration(0); now < gap; now += machine.TickInterval {
-			r.Take(now, func(int, bool) { steps[now] = true })
+			r.Take(now, func(int, Turn) { steps[now] = true })
 		}
 		if len(steps) != want || r.Taking() {
 			t.Errorf("%d routes were taken in %d steps, want %d", routes, len(steps), want)
@@ -461,7 +461,7 @@ func TestALongRoundAndAFullWindowCloseSeveralTicksOfWorkAtATime(t *testing.T) {
 		}
 		closed := 0
 		for now := time.Duration(0); closed == 0; now += machine.TickInterval {
-			r.Take(now, func(int, bool) { closed++ })
+			r.Take(now, func(int, Turn) { closed++ })
 		}
 		if want := 3 * shards / 30; closed != want {
 			t.Errorf("%s closed %d shards in its first step, want %d", name, closed, want)

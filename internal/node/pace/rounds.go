@@ -54,10 +54,24 @@ const (
 type Intake struct {
 	// Route is the same for shards that have the same backups.
 	Route uint64
+	// Offers says that parts of transactions wait in the shard too, and Dated that some of the writes need a date.
+	Offers, Dated bool
 
 	bytes  int64
 	queued bool
+	// paced says that its parts are to wait for its turn in this round, and left that the last had no time for its writes.
+	paced, left bool
 }
+
+// A Turn says what a shard is to close.
+type Turn uint8
+
+// The turns.
+const (
+	Early      Turn = iota // its writes, outside the round
+	InRound                // its writes, and then its parts
+	PartsAlone             // its writes stay for the next round
+)
 
 type waiting[S any] struct {
 	shard S
@@ -84,6 +98,9 @@ type Rounds[S any] struct {
 	queue      []waiting[S] // oldest first
 	openBytes  int64
 	tookBytes  int64 // since the last round began
+	datedBytes int64 // among those
+	datedShare float64
+	offers     offersAhead
 	parts      bool
 	partsSince time.Duration
 	crowded    bool
@@ -143,14 +160,18 @@ func (r *Rounds[S]) SpreadsOut() bool { return r.crowded && r.Plain() }
 
 // Took counts a write that waits in a shard.
 func (r *Rounds[S]) Took(shard S, in *Intake, bytes int) {
-	r.tookBytes += int64(bytes)
+	if r.tookBytes += int64(bytes); in.Dated {
+		r.datedBytes += int64(bytes)
+	}
 	if in.bytes, r.openBytes = in.bytes+int64(bytes), r.openBytes+int64(bytes); !in.queued {
 		in.queued, r.queue = true, append(r.queue, waiting[S]{shard, r.askedAt, in})
 	}
 }
 
 // Emptied tells r that the writes have been closed without it.
-func (r *Rounds[S]) Emptied(in *Intake) { r.openBytes, in.bytes = r.openBytes-in.bytes, 0 }
+func (r *Rounds[S]) Emptied(in *Intake) {
+	r.openBytes, in.bytes, in.left = r.openBytes-in.bytes, 0, false
+}
 
 // Sealed lines the rounds up with the seal of a notice that has just come.
 func (r *Rounds[S]) Sealed(sealedAt, now time.Duration) {
@@ -168,6 +189,11 @@ func (r *Rounds[S]) Phase() Phase { return r.phase }
 // Backlog returns how long the node needs for the writes that have been closed, or are about to be, and are not finished.
 func (r *Rounds[S]) Backlog() time.Duration {
 	return r.speed.timeFor(max(0, r.speed.unfinishedBytes-r.openBytes))
+}
+
+// DatedBacklog returns about how much of that is for dated batches, which go ahead of the others.
+func (r *Rounds[S]) DatedBacklog() time.Duration {
+	return time.Duration(r.datedShare * float64(r.plainBacklog()))
 }
 
 // Passed reports whether the round of this gap has begun already, as it does if the notice is late.
@@ -247,7 +273,7 @@ func (r *Rounds[S]) Idle() bool { return len(r.queue) == 0 && !r.parts }
 
 // Due returns when Take will have something to do.
 func (r *Rounds[S]) Due() time.Duration {
-	if r.fillsWindow() {
+	if r.fillsWindow() && r.nextEarly() >= 0 {
 		return 0
 	} else if r.Taking() {
 		return min(r.stepAt, r.phaseEnd())
@@ -265,24 +291,37 @@ func (r *Rounds[S]) fillsWindow() bool {
 	return 2*r.openBytes > window && 4*max(r.openBytes, r.speed.unfinishedBytes) > 3*window
 }
 
-// Take calls turn for each shard that is to close now, and says whether that is in the round.
-func (r *Rounds[S]) Take(now time.Duration, turn func(shard S, inRound bool)) {
+// nextEarly returns the place of the first shard that may close to make room, or -1. One that has parts to offer
+// may not, if the round paces those. It could close only after the notice, and all such would then go ahead of the offers.
+func (r *Rounds[S]) nextEarly() int {
+	return slices.IndexFunc(r.queue, func(w waiting[S]) bool { return !w.Offers || !r.offers.paced })
+}
+
+// Take calls turn for each shard that is to close now.
+func (r *Rounds[S]) Take(now time.Duration, turn func(S, Turn)) {
 	if r.askedAt = now; now >= r.phaseEnd() {
 		r.nextPhase(now)
 	}
 	if now >= r.stepAt && r.Taking() {
+		if r.runsOut(now) {
+			r.lastCall(turn)
+		}
 		end := r.shards
 		if passed := now - r.startAt + r.step; passed < r.spread {
 			end = r.withRoute(int(time.Duration(end) * passed / r.spread))
 		}
 		for r.stepAt = now + r.step - machine.TickInterval/2; r.taken < end; {
-			turn(r.pop(), true)
+			turn(r.pop(0), InRound)
 		}
 	}
 	if r.fillsWindow() {
-		for left := r.openBytes - r.speed.bytesIn(stepTime); r.openBytes > left && len(r.queue) > 0; {
-			r.early = r.early || r.taken == r.shards
-			turn(r.pop(), false)
+		for left := r.openBytes - r.speed.bytesIn(stepTime); r.openBytes > left; {
+			i := r.nextEarly()
+			if i < 0 {
+				break
+			}
+			r.early = r.early || r.taken+i >= r.shards
+			turn(r.pop(i), Early)
 		}
 	}
 }
@@ -297,8 +336,10 @@ func (r *Rounds[S]) leftFor(work time.Duration) (left int) {
 		return 0
 	}
 	most := int(time.Duration(len(r.queue)) * mostLeftPercent * over / span / 100)
-	for answerAt := r.pointAt + 2*r.gap + r.notice; left < most && answerAt-r.queue[len(r.queue)-1-left].since <= r.percent(slowestPercent); {
-		left++
+	for answerAt := r.pointAt + 2*r.gap + r.notice; left < most; left++ {
+		if w := r.queue[len(r.queue)-1-left]; w.Dated || answerAt-w.since > r.percent(slowestPercent) {
+			break
+		}
 	}
 	return left
 }
@@ -339,6 +380,7 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 			return // Only the parts have waited for the notice.
 		}
 		work := r.speed.timeFor(r.tookBytes)
+		r.datedShare, r.datedBytes = float64(r.datedBytes)/float64(max(1, r.tookBytes)), 0
 		left := r.leftFor(work)
 		r.shards, r.taken, r.tookBytes, r.startAt, r.spread = len(r.queue)-left, 0, 0, now, 0
 		r.leaves = left > 0
@@ -350,6 +392,9 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 		if r.step = stepTime; r.spread > 0 && r.Roomy() {
 			r.step = min(stepTime, max(machine.TickInterval, r.spread/time.Duration(2*r.sortByRoute())))
 		}
+		// A dated batch that misses its seal is made again, and holds up its shard.
+		slices.SortStableFunc(r.queue[:r.shards], func(a, b waiting[S]) int { return cmp.Compare(a.rank(), b.rank()) })
+		r.paceOffers()
 	case Closing:
 		r.phase = Midway
 	case Midway:
@@ -358,10 +403,21 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 	}
 }
 
-func (r *Rounds[S]) pop() S {
-	w := r.queue[0]
+func (in *Intake) rank() int {
+	if in.Dated {
+		return 0
+	}
+	return 1
+}
+
+// pop takes a shard out of the queue.
+func (r *Rounds[S]) pop(i int) S {
+	w := r.queue[i]
+	copy(r.queue[1:], r.queue[:i])
 	r.queue[0], r.queue = waiting[S]{}, r.queue[1:]
 	r.Emptied(w.Intake)
-	w.queued, r.taken = false, min(r.taken+1, r.shards)
+	if w.queued, w.paced = false, false; r.taken+i < r.shards {
+		r.taken++
+	}
 	return w.shard
 }

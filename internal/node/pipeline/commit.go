@@ -26,7 +26,8 @@ const (
 	checkpointInterval = time.Minute
 )
 
-const lullBytes = 1 << 20
+// A commit waits for the end of a lull if it is under lullBytes, or under offersLullBytes while offers need the cores.
+const lullBytes, offersLullBytes = 1 << 20, 4 << 20
 
 // A light node stores its sealed cuts once in gatherBeats, unless they take gatherBytes. A commit of a
 // few writes costs what one of hundreds does, and the WAL has them meanwhile (journal/quiet-nodes.md).
@@ -73,9 +74,10 @@ type Committer struct {
 	halfBytes int64
 	running   bool
 	retryAt   time.Duration
-	// A queue of under lullBytes waits for lullAt. Just after a seal a core has its
+	// A queue of under lullBelow waits for lullAt. Just after a seal a core has its
 	// openings to check, its answers to send, and readers who find nothing cached.
-	lullAt time.Duration
+	lullAt    time.Duration
+	lullBelow int64
 
 	checkpointAt  time.Duration
 	checkpointing bool
@@ -103,7 +105,13 @@ func (c *Committer) HalfBytes() int64 { return c.halfBytes }
 func (c *Committer) Queued() bool { return len(c.queue) > 0 }
 
 // Lull has small commits wait until the given time.
-func (c *Committer) Lull(until time.Duration) { c.lullAt = until }
+func (c *Committer) Lull(until time.Duration, forOffers bool) {
+	if c.lullAt, c.lullBelow = until, lullBytes; forOffers && len(c.queue) > 0 {
+		c.lullBelow = 0 // Some cuts have waited through a whole gap.
+	} else if forOffers {
+		c.lullBelow = offersLullBytes
+	}
+}
 
 // Tidy starts the store's background work.
 func (c *Committer) Tidy() { c.tidier.start() }
@@ -211,7 +219,7 @@ func (c *Committer) gathers() bool {
 
 // commit stores what is queued.
 func (c *Committer) commit() {
-	if c.running || len(c.queue) == 0 || c.env.Now() < c.retryAt || c.bytes < lullBytes && c.env.Now() < c.lullAt || c.gathers() {
+	if c.running || len(c.queue) == 0 || c.env.Now() < c.retryAt || c.bytes < c.lullBelow && c.env.Now() < c.lullAt || c.gathers() {
 		return
 	}
 	queue := c.queue

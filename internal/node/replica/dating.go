@@ -83,9 +83,7 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 		r.plain.putOffAll()
 	}
 	date = max(pending, r.likelyDate(), r.keys.date)
-	stride := max(1, r.parts.stride)
-	offerEpoch := (r.epoch/stride + 1) * stride
-	if partsDue && date > offerEpoch && d.gaveWay < partRounds {
+	if partsDue && date > r.offerEpoch() && d.gaveWay < partRounds {
 		d.restsUntil = next
 	}
 	// Another date would keep the plain writes waiting for longer.
@@ -95,13 +93,38 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 	if r.kept.bytes == 0 {
 		date = pending
 	}
-	if withParts = partsDue && date <= offerEpoch; withParts && offerEpoch > next {
-		date = offerEpoch
-	}
-	if withParts && r.epoch < d.restsUntil && r.kept.laterBytes > 0 {
+	if date, withParts = r.dateOfParts(date, partsDue); withParts && r.epoch < d.restsUntil && r.kept.laterBytes > 0 {
 		d.gaveWay++
 	}
 	return date, withParts
+}
+
+// offerEpoch returns the one that the parts would be offered for.
+func (r *Replica) offerEpoch() uint64 {
+	stride := max(1, r.parts.stride)
+	return (r.epoch/stride + 1) * stride
+}
+
+// dateOfParts is given the date that a batch has without parts. It returns its date, and whether it can have those that are due.
+func (r *Replica) dateOfParts(date uint64, due bool) (_ uint64, withParts bool) {
+	if withParts = due && date <= r.offerEpoch(); withParts && r.offerEpoch() > r.epoch+1 {
+		return r.offerEpoch(), true
+	}
+	return date, withParts
+}
+
+// Stake ranks what the shard would lose, beyond time, if its batches missed the next seal. Offers lapse, which is one.
+// Dated batches are rolled back and made again, which is two.
+func (r *Replica) Stake() int {
+	switch {
+	case r.Head() == nil:
+		return 0
+	case r.HasKept() || r.pendingDate() != 0:
+		return 2
+	case r.Offering() || len(r.parts.waiting) > 0:
+		return 1
+	}
+	return 0
 }
 
 func (r *Replica) closePlain(b *Batch, proofs *wire.ProofMeter) (size int) {

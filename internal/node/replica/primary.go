@@ -68,6 +68,9 @@ func (r *Replica) Lags() bool {
 // IntakeBytes returns the size of the writes that wait for a batch of this epoch.
 func (r *Replica) IntakeBytes() int { return r.plain.bytes + r.kept.bytes }
 
+// HasKept reports whether some of those need a dated batch.
+func (r *Replica) HasKept() bool { return r.kept.bytes > 0 }
+
 // QueuedBytes adds those that have been put off until the next.
 func (r *Replica) QueuedBytes() int { return r.IntakeBytes() + r.plain.laterBytes + r.kept.laterBytes }
 
@@ -91,15 +94,22 @@ func (r *Replica) MayClose() bool { return r.mayExtend() && r.Head().computed() 
 
 // Close orders the queued writes of one kind into a batch, and after them queued parts until those
 // make partWork, by WorkOf. It returns the batch, or nil if there is none yet.
-func (r *Replica) Close(partWork int) *Batch {
+func (r *Replica) Close(partWork int) *Batch { return r.closeRequests(true, partWork) }
+
+// CloseParts is Close for the parts alone. The writes go on waiting.
+func (r *Replica) CloseParts(partWork int) *Batch { return r.closeRequests(false, partWork) }
+
+func (r *Replica) closeRequests(withWrites bool, partWork int) *Batch {
 	withParts := partWork > 0 && len(r.parts.waiting) > 0
-	if r.IntakeBytes() == 0 && !withParts || !r.MayClose() {
+	if withWrites = withWrites && r.IntakeBytes() > 0; !withWrites && !withParts || !r.MayClose() {
 		return nil
 	}
 	requests, proofs := new(wire.Requests), new(wire.ProofMeter)
 	b := &Batch{Body: wire.Batch{Action: requests}}
 	var size int
-	if requests.Date, withParts = r.nextDate(withParts); requests.Date != 0 {
+	if !withWrites {
+		requests.Date, withParts = r.dateOfParts(r.pendingDate(), true)
+	} else if requests.Date, withParts = r.nextDate(withParts); requests.Date != 0 {
 		size = r.closeKept(b, proofs)
 	} else {
 		size = r.closePlain(b, proofs)

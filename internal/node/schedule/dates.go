@@ -29,7 +29,7 @@ func (r *rhythm) sealed(interim bool, age time.Duration) {
 // A date that is too far holds up all the shard's writes until it comes. So one slow batch, or a guess at the work ahead, adds one gap at most.
 func (sc *Schedule) Date(took [2]time.Duration) uint64 {
 	shorter, longer := min(took[0], took[1])*marginPercent/100, max(took[0], took[1])*marginPercent/100
-	return sc.epochAfter(min(max(longer, sc.rounds.Backlog()), shorter+sc.session.Settings().SealGap()))
+	return sc.epochAfter(min(max(longer, sc.rounds.DatedBacklog()), shorter+sc.session.Settings().SealGap()))
 }
 
 // epochAfter returns the first epoch that can have a cut which is attested after a wait.

@@ -24,7 +24,7 @@ func (sc *Schedule) Sealed(m *wire.Notice) {
 
 	missed := 0
 	for _, s := range sc.shards.All() {
-		if placeOf(s).expectedSeq == 0 {
+		if placeOf(s).alone = false; placeOf(s).expectedSeq == 0 {
 			continue
 		}
 		if s.State().Cut.Seq < placeOf(s).expectedSeq {
@@ -61,7 +61,7 @@ func (sc *Schedule) Tick() {
 	if sc.rounds.Taking() && sc.lasted != nil {
 		sc.lasted(sc.env.Now() - sc.roundAt)
 	}
-	sc.rounds.Take(sc.env.Now(), sc.closeSoon)
+	sc.rounds.Take(sc.env.Now(), sc.turn)
 	if phase := sc.rounds.Phase(); phase != before {
 		sc.enter(phase)
 	}
@@ -70,13 +70,15 @@ func (sc *Schedule) Tick() {
 // enter has the parts, splits and merges take their steps for a phase.
 func (sc *Schedule) enter(phase pace.Phase) {
 	if phase == pace.Closing {
-		sc.roundAt = sc.env.Now()
+		if sc.roundAt = sc.env.Now(); sc.lasted != nil {
+			sc.lasted(sc.rounds.Hastened())
+		}
 		sc.parts.ReportBacklog()
 	}
 	sc.reshaping = false
 	for _, s := range sc.shards.Routes() {
 		sc.reshaping = sc.reshaping || s.State().SplitTo != 0 || s.State().Absorbs != nil
-		if phase == pace.Closing && sc.parts.MayOffer(s) {
+		if phase == pace.Closing && sc.parts.MayOffer(s) && !placeOf(s).intake.Paced() && !placeOf(s).alone {
 			sc.closeSoon(s, true)
 		}
 		if sc.reshapes.Prepare(s, phase) {
@@ -94,8 +96,9 @@ func (sc *Schedule) Took(s *shards.Shard, bytes int) {
 		placeOf(s).warm = true
 		sc.closeSoon(s, false)
 	} else {
-		placeOf(s).intake.Route = routeOf(s.State().Members)
-		sc.rounds.Took(s, &placeOf(s).intake, bytes)
+		in := &placeOf(s).intake
+		in.Route, in.Offers, in.Dated = routeOf(s.State().Members), s.Unanswered().Work > 0, s.HasKept()
+		sc.rounds.Took(s, in, bytes)
 	}
 }
 
@@ -108,14 +111,28 @@ func routeOf(members []wire.Peer) (route uint64) {
 }
 
 // TookPart is Took for a part.
-func (sc *Schedule) TookPart(s *shards.Shard) { sc.parts.Count(s) }
+func (sc *Schedule) TookPart(s *shards.Shard) {
+	placeOf(s).intake.Offers = true
+	sc.parts.Count(s)
+}
+
+// turn has the next pass close what the rounds ask of s.
+func (sc *Schedule) turn(s *shards.Shard, t pace.Turn) {
+	if t != pace.PartsAlone {
+		sc.closeSoon(s, t == pace.InRound)
+	} else if sc.parts.Due(s, true) {
+		placeOf(s).alone = true
+		sc.parts.Alone(s)
+		sc.shards.Touch(s)
+	}
+}
 
 // closeSoon has the next pass close what a shard has gathered.
 func (sc *Schedule) closeSoon(s *shards.Shard, inRound bool) {
 	p := placeOf(s)
 	sc.rounds.Emptied(&p.intake)
 	partsDue := sc.parts.Due(s, inRound)
-	if p.due = s.Leads() && (s.IntakeBytes() > 0 || partsDue); !p.due {
+	if p.due = s.Leads() && s.IntakeBytes() > 0; !p.due && (!partsDue || !s.Leads()) {
 		return
 	}
 	if inRound && s.Head() != nil {
@@ -149,7 +166,12 @@ func (sc *Schedule) CloseBatches(s *shards.Shard) {
 	}
 	p, closed := placeOf(s), false
 	if partWork, now := sc.parts.Next(s, p.due); now {
-		before, batch := s.Head(), s.Close(partWork)
+		// Writes that have come since the shard's turn wait for its next. With the parts they would cost a whole batch's curve work.
+		before, closeBatch, alone := s.Head(), s.Close, partWork > 0 && !p.due
+		if alone {
+			closeBatch = s.CloseParts
+		}
+		batch := closeBatch(partWork)
 		if closed = batch != nil; closed {
 			sc.batches, sc.closed = sc.batches+1, true
 			sc.rhythm.closedAt = cmp.Or(sc.rhythm.closedAt, sc.env.Now())
@@ -157,13 +179,17 @@ func (sc *Schedule) CloseBatches(s *shards.Shard) {
 			sc.parts.Closed(s, batch)
 			sc.followers.ExpectRefunds(s, batch)
 			sc.feed(s, batch)
-		} else if partWork > 0 && s.IntakeBytes() == 0 {
+		} else if partWork > 0 && (alone || s.IntakeBytes() == 0) {
 			p.expectedSeq = 0 // None of its parts has been called.
 		}
-		p.due = s.IntakeBytes() > 0 || sc.parts.Due(s, false)
+		if !alone {
+			p.due = s.IntakeBytes() > 0
+			sc.rounds.Emptied(&p.intake)
+		}
+		p.alone = false
 	}
 	// A split does not wait for the intake to empty, which under a flood it never does.
-	if !p.due || closed {
+	if !p.due && !sc.parts.Due(s, false) || closed {
 		sc.reshapes.Close(s, sc.feed)
 	}
 }

@@ -22,6 +22,7 @@ type Parts interface {
 	Count(s *shards.Shard)
 	MayOffer(s *shards.Shard) bool
 	Due(s *shards.Shard, inRound bool) bool
+	Alone(s *shards.Shard)
 	Next(s *shards.Shard, writesDue bool) (work int, now bool)
 	Closed(s *shards.Shard, batch *replica.Batch)
 	ReportBacklog()
@@ -84,6 +85,7 @@ type Schedule struct {
 type place struct {
 	intake      pace.Intake
 	due         bool   // what it has taken is to be closed as soon as it can be
+	alone       bool   // its parts are to be closed without its writes
 	expectedSeq uint64 // the batch that the next seal should take, or zero
 	roundSeq    uint64 // the batch that was closed in the last round
 	warm        bool   // it has taken a write since this node came to lead it
@@ -115,6 +117,14 @@ func (sc *Schedule) Phase() pace.Phase { return sc.rounds.Phase() }
 
 // SealedAt returns the time of the last seal that the node has heard of.
 func (sc *Schedule) SealedAt() time.Duration { return sc.sealedAt }
+
+// Lull returns until when the storing of the last seal's cuts should wait, and whether that is because offers need the cores until then.
+func (sc *Schedule) Lull() (until time.Duration, forOffers bool) {
+	if until = sc.rounds.OfferedBy(); until != 0 {
+		return until, true
+	}
+	return sc.env.Now() + sc.session.Interval()/10, false
+}
 
 // Ends reports, once in an epoch of many writes, that nothing which is computed from now on will make the seal.
 func (sc *Schedule) Ends() bool { return sc.rounds.Ends(sc.env.Now()) }

@@ -18,6 +18,7 @@ type plain struct{}
 func (plain) Count(*shards.Shard)                                      {}
 func (plain) MayOffer(*shards.Shard) bool                              { return false }
 func (plain) Due(*shards.Shard, bool) bool                             { return false }
+func (plain) Alone(*shards.Shard)                                      {}
 func (plain) Next(_ *shards.Shard, due bool) (int, bool)               { return 0, due }
 func (plain) Closed(*shards.Shard, *replica.Batch)                     {}
 func (plain) ReportBacklog()                                           {}

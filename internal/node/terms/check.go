@@ -1,6 +1,7 @@
 package terms
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -20,8 +21,9 @@ func (u *Supply) CheckEarly() {
 		}
 		for _, batch := range slices.Backward(s.After(0)) {
 			if batch.Version != nil {
-				if s.Prover.WorthChecking(batch.Seq) {
-					states = append(states, commitment.State{Prover: s.Prover, Seq: batch.Seq, Data: batch.Data})
+				likely := cmp.Or(batch.Guess, &batch.Computed) // All offers are usually taken.
+				if seq := likely.Version.Seq(); s.Prover.WorthChecking(seq) {
+					states = append(states, commitment.State{Prover: s.Prover, Seq: seq, Data: likely.Data})
 				}
 				break
 			}

@@ -29,6 +29,7 @@ func (f *Flow) Count(s *shards.Shard) {
 	all.unanswered, *was = all.unanswered.Plus(1, own.unanswered).Plus(-1, was.unanswered), own
 	assert.That(all.freeWork >= 0 && all.backlog.Work >= 0 && all.unanswered.Work >= 0, "the node's parts are the sum of its shards'")
 	f.rounds.HasParts(all.unanswered.Work > 0, f.now())
+	f.rounds.ExpectOffers(f.budget.Allows(all.unanswered.Work), all.unanswered.Bytes)
 	// However slow the node, one transaction must have room for all its parts at once.
 	free := min(all.unanswered.Work, max(2*f.budget.Allows(f.rounds.Capacity()), replica.MaxTxnWork))
 	f.allowance.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
@@ -68,6 +69,9 @@ func (f *Flow) Due(s *shards.Shard, inRound bool) bool {
 	return t.due
 }
 
+// Alone has the parts of s go without a batch of writes before them, since the round has no time left for that.
+func (f *Flow) Alone(s *shards.Shard) { partsOf(s).yielded = true }
+
 // Next returns how much work of free parts the batch that s closes next is to have, which is zero only if it is
 // to have no parts at all. It is told whether writes are due, and reports whether that batch is to be closed now.
 func (f *Flow) Next(s *shards.Shard, writesDue bool) (work int, now bool) {
@@ -78,7 +82,7 @@ func (f *Flow) Next(s *shards.Shard, writesDue bool) (work int, now bool) {
 		f.shards.Touch(s) // Those of the last batch are on their way back.
 		return 0, false
 	}
-	if s.PlainGoesFirst() {
+	if writesDue && s.PlainGoesFirst() {
 		return 0, true
 	}
 	// Plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
@@ -97,7 +101,8 @@ func (f *Flow) Closed(s *shards.Shard, batch *replica.Batch) {
 		f.plainUntil, f.plain = f.session.Epoch()+plainEpochs, f.plain+len(batch.Body.Writes())
 	}
 	if s.Offering() {
-		partsOf(s).seq, partsOf(s).work = batch.Seq, batch.Work()-len(batch.Body.Writes())
+		t := partsOf(s)
+		t.seq, t.work, t.early = batch.Seq, batch.Work()-len(batch.Body.Writes()), !f.rounds.HeldBack(f.now())
 	}
 }
 
@@ -127,7 +132,7 @@ func (f *Flow) Sealed(age time.Duration) {
 		if t.seq != 0 && s.Offering() {
 			continue // for a later seal
 		}
-		if t.seq != 0 && !cut {
+		if t.seq != 0 && !cut && (t.early || timely(s)) {
 			t.pace.Sealed(t.stride, f.beat(), timely(s))
 		}
 		// Parts of a round that were closed only now would hold up the shard for a whole epoch.
@@ -136,6 +141,7 @@ func (f *Flow) Sealed(age time.Duration) {
 			f.shards.Touch(s)
 		}
 	}
+	f.budget.Beside(f.lastPlain)
 	f.budget.SetGaps(f.passage.Leaves(f.session.Settings().SealGap()))
 	f.renewCalls()
 }

@@ -19,6 +19,8 @@ type Rounds interface {
 	Capacity() int
 	Noticed() bool
 	HasParts(has bool, now time.Duration)
+	ExpectOffers(work, bytes int)
+	HeldBack(now time.Duration) bool
 	Cutoff(now time.Duration) time.Duration
 }
 
@@ -78,6 +80,7 @@ type standing struct {
 	// seq, unless zero, is the batch that has them, with that stride, and work what they make.
 	seq, stride uint64
 	work        int
+	early       bool // it has not waited behind the writes of the round, so if it is late the shard may be slow
 }
 
 var partsOf = shards.NewLocal[standing]()
