@@ -27,6 +27,7 @@ const (
 	// a read of a cold page costs as much as five writes. Reads that are held back keep a little more.
 	overrunWork = 0.2
 	// While senders wait for the node, it has too much to do in any case. A shard must then have pressedReads a second for each core.
+	// So must the shards that it caches, together and at any time, since their reads are cheap.
 	pressedReads = 1000
 	// A shard has a part in that with one in overrunShare of the hot shards' reads.
 	overrunShare = 8
@@ -219,7 +220,10 @@ func (h *Gauge) measure(taken uint64) {
 		// The reads that the node serves as a cache do not make one of its own shards the culprit.
 		sudden := h.isSudden(number, rate)
 		overrun := overruns(hotReads, sudden) || len(before) > 0 && h.held
-		culprit := h.shards.Get(number) == nil || cachedReads == 0 || overruns(hotReads-cachedReads, sudden) || slices.Contains(before, number)
+		culprit := cachedReads == 0 || overruns(hotReads-cachedReads, sudden) || slices.Contains(before, number)
+		if h.shards.Get(number) == nil {
+			culprit = cachedReads >= pressedReads*float64(h.env.Cores())*elapsed.Seconds()
+		}
 		culprit = culprit && (sudden || !h.pressed() || rate >= pressedReads*float64(h.env.Cores()))
 		if report.Overrun = overrun && culprit && runs[number] >= flood && h.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, number)

@@ -93,6 +93,20 @@ func TestASuddenFloodOverrunsANodeWhateverItsWrites(t *testing.T) {
 	}
 }
 
+func TestAFewReadsOverrunNoCache(t *testing.T) {
+	const cached = 9
+	for hot, want := range map[uint64]bool{100: false, 1000: true} {
+		n, h := newGauge(t, &hotReads{shard: cached, hot: hot, share: 1})
+		for range 8 {
+			n.Time += peers.PulseInterval
+			h.Pulse(0)
+		}
+		if h.Overrun() != want {
+			t.Errorf("%d reads in each %v overrun it: %v", hot, peers.PulseInterval, !want)
+		}
+	}
+}
+
 // surge returns how long it takes from one to an overrun, or an hour.
 func surge(n *nodetest.Node, h *Gauge) time.Duration {
 	n.Time += time.Hour
