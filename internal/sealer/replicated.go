@@ -76,6 +76,7 @@ func (s *Sealer) foresee() {
 		return
 	}
 	if e, seal := s.seer.Look(s.ledger, s.log.Unapplied()); seal != nil {
+		s.passed(e.State, foreseen)
 		s.views.Foresee(e.State, seal.Interim)
 		s.env.Go(machine.Urgent, func() { e.Stated() }, func() {})
 	}
@@ -101,6 +102,7 @@ func (s *Sealer) followLedger() error {
 // the log has committed (R4).
 func (s *Sealer) sealedEpoch(e foresight.Epoch) {
 	sealed := e.State
+	s.passed(sealed, committed)
 	s.clock.Sealed(sealed.Epoch, sealed.UnixMilli)
 	s.lastSealed.Store(sealed)
 	s.views.Sealed(sealed, s.interim)

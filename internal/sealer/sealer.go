@@ -48,11 +48,12 @@ var (
 // A Sealer is a machine.Machine.
 type Sealer struct {
 	Config
-	env    machine.Env
-	others []wire.Peer // it grows with the seats, on the loop
-	health *health.Tracker
-	clock  *clock.Clock
-	claims claims
+	env      machine.Env
+	others   []wire.Peer // it grows with the seats, on the loop
+	health   *health.Tracker
+	clock    *clock.Clock
+	claims   claims
+	timeline timeline
 
 	// Who the sealers and the keepers are.
 	amendments *amendments.Follower
@@ -241,10 +242,16 @@ func (s *Sealer) step() {
 	}
 	s.outbox.Flush(s.log.Leader(), s.env.Now(), s.toLeader)
 	s.foresee()
-	s.views.Build(s.home.Wanted, s.show)
+	s.views.Build(s.home.Wanted, func(state *ledger.State) {
+		s.passed(state, built)
+		s.show()
+	})
 	// A sealer that trails leaves its nodes to another.
 	if s.home.Due() && !s.presence.Trails(s.log.Leader(), s.interval(), s.env.Now()) {
 		s.home.Notify()
+	}
+	if e := s.views.Shown(); e != nil && !s.home.Due() && !s.home.Notifying() {
+		s.passed(e.State, notified)
 	}
 	s.chronicler.Write(s.log, s.ledger, s.views.Building() || s.home.Notifying())
 }
@@ -255,6 +262,7 @@ func (s *Sealer) show() {
 		return
 	}
 	if e := s.views.Show(s.signing); e != nil {
+		s.passed(e.State, shown)
 		s.lookups.Remember(e)
 		s.publish()
 		s.home.Show(e)

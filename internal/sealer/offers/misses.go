@@ -22,6 +22,7 @@ type record struct {
 	// rounds is how many nodes had parts to offer, and late has those whose rounds were late.
 	rounds int
 	late   []wire.Peer
+	whole  int // transactions that the seal has left
 	// strides has those of the nodes that are too slow to offer for every epoch.
 	strides map[wire.Peer]uint64
 }

@@ -156,8 +156,33 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 			b.last.noteQueued(w, places)
 		}
 	}
+	b.last.whole = len(whole)
 	b.planRound(calls)
 	return calls
+}
+
+// Summary follows Calls, and returns the attributes of a line in the log. It is nil if there are no transactions.
+func (b *Book) Summary(calls []*Call) []any {
+	if len(calls)+len(b.last.txns) == 0 {
+		return nil
+	}
+	var taken, full, unchecked int
+	var shed wire.Shed
+	for _, t := range b.last.txns {
+		if !t.dropped {
+			taken++
+		}
+	}
+	for _, c := range calls {
+		if shed, unchecked = max(shed, c.Shed), unchecked+len(c.Unchecked); c.room <= 0 {
+			full++
+		}
+	}
+	return []any{
+		"offered", len(b.last.txns), "taken", taken, "too_many_dropped", b.tooManyDropped, "unchecked_shards", unchecked,
+		"whole_left", b.last.whole, "incomplete", len(b.incomplete), "rounds", b.last.rounds, "late_rounds", len(b.last.late),
+		"full_nodes", full, "shed_percent", 100 * int(shed) / wire.ShedParts,
+	}
 }
 
 // planRound decides whether the next round has room for new parts.

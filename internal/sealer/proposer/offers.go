@@ -1,7 +1,9 @@
 package proposer
 
 import (
+	"context"
 	"encoding/binary"
+	"log/slog"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -41,7 +43,12 @@ func (p *Proposer) callTurns(seal *ledger.Seal, dueAt time.Duration) {
 		_, _ = p.env.Rand().Read(salt[:]) // It never fails.
 		return binary.LittleEndian.Uint32(salt[:])
 	})
-	for _, call := range p.offers.Calls(seal, dueAt) {
+	calls := p.offers.Calls(seal, dueAt)
+	for _, call := range calls {
 		p.config.SendToNode(call.Home, &call.Turns)
+	}
+	if log := p.env.Log(); log.Enabled(context.Background(), slog.LevelDebug) {
+		line := []any{"epoch", seal.Epoch, "late_ms", (p.env.Now() - dueAt).Milliseconds(), "cuts", len(seal.Cuts), "checks_ms", p.lastCheckTime.Milliseconds()}
+		log.Debug("a seal is proposed", append(line, p.offers.Summary(calls)...)...)
 	}
 }

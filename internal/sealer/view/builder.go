@@ -69,7 +69,7 @@ func (b *Builder) Foresee(state *ledger.State, interim bool) {
 
 // Build starts on the newest epoch, or else on the foreseen one, unless a job is under way. It opens the shards
 // that wanted names, and then calls done on the loop.
-func (b *Builder) Build(wanted func(*ledger.State) []uint32, done func()) {
+func (b *Builder) Build(wanted func(*ledger.State) []uint32, done func(*ledger.State)) {
 	next := b.sealed
 	if next != nil && next.View != nil {
 		next = b.foreseen
@@ -96,7 +96,7 @@ func (b *Builder) Build(wanted func(*ledger.State) []uint32, done func()) {
 		if b.building, next.View = false, view; next.committed {
 			b.built = next
 		}
-		done()
+		done(next.State)
 	})
 }
 

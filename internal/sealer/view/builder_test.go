@@ -25,13 +25,13 @@ func TestAnEpochIsShownOnceAndOnlyWhenBuiltAndSigned(t *testing.T) {
 	r, env := ledgertest.New(t), new(machinetest.Env)
 	b := view.NewBuilder(env, r.Setup.Params, r.Setup.Manifest.DeedKeys)
 	b.Sealed(r.Seal(), false)
-	b.Build(first, func() {})
+	b.Build(first, func(*ledger.State) {})
 	b.Sealed(r.Seal(), false)
 	b.Sealed(r.Seal(), true)
 	if env.Run(); b.Show(signedUpTo(3)) != nil {
 		t.Fatal("a start shows an epoch that is not its newest")
 	}
-	b.Build(first, func() {})
+	b.Build(first, func(*ledger.State) {})
 	if env.Run(); b.Show(signedUpTo(2)) != nil {
 		t.Fatal("it shows an epoch that is not signed")
 	}
@@ -49,7 +49,7 @@ func TestShardsThatDoNotAddUpToTheRootEndTheSealer(t *testing.T) {
 	b, state := view.NewBuilder(env, r.Setup.Params, r.Setup.Manifest.DeedKeys), r.Seal()
 	state.Sum = r.Commitments[0].Data
 	b.Sealed(state, false)
-	b.Build(first, func() { t.Error("the epoch counts as built") })
+	b.Build(first, func(*ledger.State) { t.Error("the epoch counts as built") })
 	if env.Run(); env.Failure == nil {
 		t.Error("the sealer goes on")
 	}
@@ -59,7 +59,7 @@ func TestAForeseenEpochIsBuiltAtOnceAndShownOnlyIfItIsTheOneSealed(t *testing.T)
 	r, env := ledgertest.New(t), new(machinetest.Env)
 	b := view.NewBuilder(env, r.Setup.Params, r.Setup.Manifest.DeedKeys)
 	build := func() {
-		b.Build(first, func() {})
+		b.Build(first, func(*ledger.State) {})
 		env.Run()
 	}
 	b.Sealed(r.Seal(), false)
@@ -78,7 +78,7 @@ func TestAForeseenEpochIsBuiltAtOnceAndShownOnlyIfItIsTheOneSealed(t *testing.T)
 
 	sealed := r.Seal()
 	b.Foresee(new(*sealed), false)
-	b.Build(first, func() {})
+	b.Build(first, func(*ledger.State) {})
 	b.Sealed(sealed, false)
 	if env.Run(); b.Show(signedUpTo(9)) != nil {
 		t.Fatal("it shows the state of an entry that was replaced")

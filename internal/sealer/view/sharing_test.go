@@ -50,7 +50,7 @@ func TestASealerTakesOnlyFittingOpeningsFromTheOthersAndWaitsForNone(t *testing.
 			b.Hear(m)
 		}
 		b.Sealed(state, false)
-		b.Build(func(*ledger.State) []uint32 { return wanted }, func() {})
+		b.Build(func(*ledger.State) []uint32 { return wanted }, func(*ledger.State) {})
 		if env.Run(); env.Failure != nil {
 			t.Fatal(env.Failure)
 		}

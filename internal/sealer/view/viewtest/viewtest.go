@@ -23,7 +23,7 @@ func Seal(tb testing.TB, r *ledgertest.Registry) *view.Epoch {
 	env, state := new(machinetest.Env), r.Seal()
 	b := view.NewBuilder(env, r.Setup.Params, r.Setup.Manifest.DeedKeys)
 	b.Sealed(state, false)
-	b.Build(func(*ledger.State) []uint32 { return nil }, func() {})
+	b.Build(func(*ledger.State) []uint32 { return nil }, func(*ledger.State) {})
 	if env.Run(); env.Failure != nil {
 		tb.Fatal(env.Failure)
 	}
