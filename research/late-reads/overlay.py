@@ -14,12 +14,14 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"sync"
+	"syscall"
 	"time"
 )
 
 var mu sync.Mutex
-var left = 800_000 // lines
+var left = 4_000_000 // lines
 
 var out = sync.OnceValue(func() *bufio.Writer {
 	dir := cmp.Or(os.Getenv("STEPS"), "/tmp/steps")
@@ -35,6 +37,29 @@ var out = sync.OnceValue(func() *bufio.Writer {
 	}()
 	return w
 })
+
+func init() {
+	if os.Getenv("STEPS") != "" {
+		go beat()
+	}
+}
+
+// beat logs each tenth of a second: the latest timer, the CPU time outside and inside the kernel, all in ms, and the collections.
+func beat() {
+	var before, now syscall.Rusage
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	for {
+		began, latest := time.Now(), time.Duration(0)
+		for at := began; at.Sub(began) < 100*time.Millisecond; at = time.Now() {
+			time.Sleep(10 * time.Millisecond)
+			latest = max(latest, time.Since(at)-10*time.Millisecond)
+		}
+		syscall.Getrusage(0, &now)
+		metrics.Read(cycles)
+		Log("beat", nil, began, latest.Milliseconds(), (now.Utime.Nano()-before.Utime.Nano())/1e6, (now.Stime.Nano()-before.Stime.Nano())/1e6, cycles[0].Value.Uint64())
+		before = now
+	}
+}
 
 func Log(kind string, key []byte, began time.Time, more ...any) {
 	now, w := time.Now(), out()
