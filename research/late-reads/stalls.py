@@ -39,7 +39,7 @@ def parts_of(read: tuple, steps: dict) -> tuple[collections.Counter, str]:
         return collections.Counter(unsent=done - due), ""
     at, ended, _, (*_, code), _ = requests[0]
     parts = collections.Counter(unbegun=started - due, queue=at - started)
-    served = [s for s in during if s[2] != "request" and at <= s[0] <= ended]
+    served = [s for s in during if s[2] in ("round", "alone") and at <= s[0] <= ended]
     served = [s for s in served if s[4] == served[0][4]]
     for began, over, kind, more, _ in served:
         parts["way-in"] += max(0, min(began, done) - at)
