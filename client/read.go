@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -311,8 +312,9 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 	c := r.client
 	t := c.router.Table()
 	divided, shared := false, false
+	var route *routing.Route
 	if t != nil {
-		route := t.Find(key)
+		route = t.Find(key)
 		// A cache that is late with an epoch answers the other reads from the one before.
 		divided, batched = route.Divided(), batched && (r.epoch.Set || !route.AheadOfCache(key))
 		shared = route.Shared()
@@ -351,8 +353,14 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 		a.Pace = c.asker.HotKeyPace
 	}
 	if batched {
+		began := remote.Now()
 		a.Start = func(ctx context.Context, n *remote.Node, patient bool, deliver func(remote.Reply[httpwire.Answer])) *remote.Ticket {
-			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: &q, Patient: patient, Insistent: r.only != nil, Shared: shared, Deliver: deliver})
+			asked := &q
+			if route != nil && !shared && r.only == nil && remote.Now()-began < asking.MaxHedgeDelay && route.CanDoWithout(n) {
+				asked = new(q)
+				asked.Attempt = 1 // See httpwire.Query.IsHedge.
+			}
+			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: asked, Patient: patient, Insistent: r.only != nil, Shared: shared, Deliver: deliver})
 		}
 		if r.only == nil {
 			a.Relief = func(from *remote.Node) *remote.Node { return c.router.Table().Find(q.Key).Relief(q.Key, r.epoch, from) }

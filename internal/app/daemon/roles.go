@@ -52,6 +52,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: p.lastResort(spares),
 		Gate: p.env.sched.Gate(), Crowded: p.env.sched.Gate().Crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
 		Account: p.claims.account, MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within, Grown: grown.raise,
+		Waited: priority.Waited,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
 		return nil, nil, withAdvice(outgrown)

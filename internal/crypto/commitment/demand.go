@@ -68,9 +68,7 @@ func (d *demand) hasEnded(span int) bool { return d.unread.Load() > int64(max(2*
 // epoch. Otherwise its first reader pays for a pairing. A copy is worth it only while reads come more often than one in checkSlots changes,
 // as the few that a stalled primary sends astray do not.
 func (p *Prover) WorthChecking(seq uint64) bool {
-	all, d := *p.versions.Load(), &p.slice.demand
-	i, found := search(all, seq)
-	return found && !all[i].version.copied || d.credit.Load() > checkSlots
+	return p.Made(seq) || p.slice.demand.credit.Load() > checkSlots
 }
 
 // WorthPreparing reports whether a backup is read so steadily that it had better move terms of its

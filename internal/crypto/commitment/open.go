@@ -44,6 +44,13 @@ func (p *Prover) Holds(seq uint64) bool {
 	return found
 }
 
+// Made reports whether p has made such terms itself. A slot then costs about a tenth of what it does with terms that were sent.
+func (p *Prover) Made(seq uint64) bool {
+	all := *p.versions.Load()
+	i, found := search(all, seq)
+	return found && !all[i].version.copied
+}
+
 // OpenAll answers the requests, of one registry, whose terms are ready or were sent. They share
 // vector lanes and an inversion, so a slot costs half as much as it does alone.
 // A request with an error goes to OpenSlowly.

@@ -161,6 +161,10 @@ func (e *queryEncoder) nonzero(name string, n uint64) { e.optional(name, Optiona
 
 func (e *queryEncoder) flag(name string, on bool) { e.optional(name, Optional{N: 1, Set: on}) }
 
+// IsHedge reports whether the reader still has the shard's primary to turn to, so that a backup may refuse what is dear.
+// That is spelt with parameters which earlier releases take, and have no use for together.
+func (q *Query) IsHedge() bool { return q.Local && !q.Forward && q.Attempt > 0 }
+
 // Parse fills q, which must be a zero value but for KeyRoom, from a URL's query. An unknown
 // parameter is an error: a misspelt epoch or condition must not be ignored.
 func (q *Query) Parse(raw string) error {

@@ -142,7 +142,7 @@ func (s *Server) askHolder(x *exchange, url string, q httpwire.Query, body []byt
 	if ctx.Err() != nil || !s.liveness.up(url) {
 		return nil, errHolderFailed
 	}
-	q.Local, q.Forward, q.Registry = true, false, s.fingerprint()[:httpwire.RegistryDigits]
+	q.Local, q.Forward, q.Attempt, q.Registry = true, false, 0, s.fingerprint()[:httpwire.RegistryDigits]
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost

@@ -124,6 +124,7 @@ func (s *Server) metrics() []Metric {
 		{Name: "read_page_misses_total", Help: "Pages loaded and hashed for readers.", Counter: true, Value: float64(counts.PageMisses)},
 		{Name: "read_opening_misses_total", Help: "Openings computed for readers.", Counter: true, Value: float64(counts.OpeningMisses)},
 		{Name: "read_slow_openings_total", Help: "Reads that found no opening terms ready.", Counter: true, Value: float64(counts.SlowOpenings)},
+		{Name: "read_hedges_refused_total", Help: "Reads that a busy backup left to the primary.", Counter: true, Value: float64(counts.HedgesRefused)},
 		{Name: "read_sealer_requests_total", Help: "Requests to sealers for readers.", Counter: true, Value: float64(counts.SealerRequests)},
 	}
 	if s.cfg.Metrics != nil {

@@ -59,7 +59,16 @@ func (s *Server) proveKey(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if x.found, err = s.prover.Key(x.proof, epoch, x.q.Key); err != nil {
+	prove := func() (err error) {
+		x.found, err = s.prover.Key(x.proof, epoch, x.q.Key)
+		return err
+	}
+	if x.q.IsHedge() && s.cfg.Reads != nil {
+		err = s.cfg.Reads.IfSpare(epoch, x.q.Key, prove)
+	} else {
+		err = prove()
+	}
+	if err != nil {
 		return err
 	}
 	x.proof = x.found.Proof

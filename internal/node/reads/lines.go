@@ -57,10 +57,7 @@ func (l *lines) lineOf(h *holding) *line.Line {
 
 // derivingLine returns the line in which to derive terms of h, which may be nil.
 func (s *Service) derivingLine(h *holding) *line.Line {
-	if h == nil || h.isHot() {
-		return s.lines.slow
-	}
-	if holders := h.holders.Load(); holders.member && holders.Primary != s.cfg.Self {
+	if s.backsUp(h) {
 		return s.lines.stray
 	}
 	return s.lines.slow

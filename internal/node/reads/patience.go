@@ -31,13 +31,16 @@ const (
 )
 
 // AwaitAtOnce is Await for a read of one key, by a caller that cannot wait. It fails unless memory
-// has the epoch's root, and the proof from the reader's own.
+// has the epoch's root, and the proof from the reader's own. It fails too for a read that IfSpare may refuse.
 func (s *Service) AwaitAtOnce(q *httpwire.Query) (epoch uint64, ok bool) {
 	v := s.view.Load()
 	if s.behind(v) || v.hearsay || max(q.Epoch.N, q.MinEpoch) > v.epoch {
 		return 0, false
 	}
 	epoch = s.choose(v, q.Key, q.Epoch, q.MinEpoch)
+	if q.IsHedge() && s.isStray(epoch, q.Key) {
+		return 0, false
+	}
 	state := v.state(epoch)
 	if ok = state != nil; ok && q.Have.Set && q.Have.N < epoch {
 		_, ok = s.recallConsistency(q.Have.N+1, state.root.LogSize)

@@ -27,6 +27,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/cache"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/memory"
 	"github.com/shardroot/shardroot/internal/sys/sched"
 	"github.com/shardroot/shardroot/verify"
@@ -52,6 +53,8 @@ type Config struct {
 	Cores                    int // that the node computes on
 	// Gate, unless nil, keeps reads to their share of those.
 	Gate *sched.Gate
+	// Waited, unless nil, is priority.Waited. Without it the cores count as idle.
+	Waited func(work func()) time.Duration
 
 	// Ask sends a request to a sealer.
 	Ask func(wire.Message) (wire.Message, error)
@@ -109,6 +112,7 @@ type Service struct {
 	directory  directory
 	archives   archiveList
 	lines      lines
+	spare      spareTime
 	large      largePages
 	heat       heat
 	openings   slotCache[opening]
@@ -121,8 +125,8 @@ type Service struct {
 
 	provenBefore uint64 // the proofs as of the last Publish
 
-	asking                                                          atomic.Int64
-	proofs, pageMisses, openingMisses, slowOpenings, sealerRequests atomic.Uint64
+	asking                                                                         atomic.Int64
+	proofs, pageMisses, openingMisses, slowOpenings, hedgesRefused, sealerRequests atomic.Uint64
 }
 
 // The most that each cache takes of Config.MemoryBytes, in sixteenths.
@@ -145,6 +149,9 @@ func New(cfg Config) (*Service, error) {
 	if cfg.Within == nil {
 		cfg.Within = func(_ time.Duration, work func()) bool { work(); return true }
 	}
+	if cfg.Waited == nil {
+		cfg.Waited = func(work func()) time.Duration { work(); return 0 }
+	}
 	if cfg.Checked == nil {
 		cfg.Checked = func(uint64, error) {}
 	}
@@ -155,6 +162,7 @@ func New(cfg Config) (*Service, error) {
 		beyond:    rate.NewLimiter(rate.Every(refreshInterval), beyondBurst),
 		past:      newPast(),
 		lines:     newLines(cfg.Cores, cfg.MemoryBytes),
+		spare:     spareTime{line: line.NewWithWait(cfg.Cores+1, strayWait)},
 		large:     largePages{room: cmp.Or(cfg.LargePages, memory.Fixed(cfg.MemoryBytes))},
 		openings:  slotCache[opening]{limitBytes: cfg.MemoryBytes / 16 * openingsShare},
 		uppers:    slotCache[page.UpperNodes]{limitBytes: cfg.MemoryBytes / 16 * upperNodesShare},
@@ -213,6 +221,7 @@ func (s *Service) RegistryKey() *verify.RegistryKey { return s.key.Load() }
 type Counts struct {
 	Proofs, PageMisses, OpeningMisses, SealerRequests uint64
 	SlowOpenings                                      uint64 // the reads that found no terms ready
+	HedgesRefused                                     uint64 // by IfSpare
 	CacheBytes                                        int64  // now
 }
 
@@ -221,7 +230,8 @@ func (s *Service) Counts() Counts {
 	return Counts{
 		Proofs: s.proofs.Load(), PageMisses: s.pageMisses.Load(),
 		OpeningMisses: s.openingMisses.Load(), SlowOpenings: s.slowOpenings.Load(), SealerRequests: s.sealerRequests.Load(),
-		CacheBytes: s.openings.bytes() + s.uppers.bytes() + s.pages.bytes() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
+		HedgesRefused: s.hedgesRefused.Load(),
+		CacheBytes:    s.openings.bytes() + s.uppers.bytes() + s.pages.bytes() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
 	}
 }
 

@@ -2,6 +2,7 @@ package priority
 
 import (
 	"os"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -52,4 +53,15 @@ func (t *Thread) Waited() time.Duration {
 	before := t.waited
 	t.waited = max(before, t.readWaited())
 	return t.waited - before
+}
+
+// Waited does some work, and returns for how long it waited for a core meanwhile. That is zero if the system does not tell.
+func Waited(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	t := &Thread{id: threadID()}
+	t.Waited()
+	defer t.stat.Close() // It was only read, if at all.
+	work()
+	return t.Waited()
 }

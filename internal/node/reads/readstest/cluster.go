@@ -100,6 +100,8 @@ type Node struct {
 	Deaf bool
 	// Recovering withholds every prover (R10).
 	Recovering atomic.Bool
+	// Waits is how long each hedged read is taken to have waited for a core, in nanoseconds.
+	Waits atomic.Int64
 	// Damaged counts the reports of damage.
 	FailedChecks atomic.Int64 // of epochs
 	Damaged      atomic.Int64
@@ -170,6 +172,7 @@ func (c *Cluster) Restart(n *Node) {
 		Statements: &n.Statements, FS: n.Disk, Dir: PastDir, LogEpochs: c.options.LogEpochs,
 		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()+c.stepped.Load()) },
 		Uptime:  func() time.Duration { return time.Duration(c.elapsed.Load() + c.suspended.Load()) },
+		Waited:  func(work func()) time.Duration { work(); return time.Duration(n.Waits.Load()) },
 		Damaged: func(uint32, error) { n.Damaged.Add(1) },
 		Checked: func(_ uint64, err error) {
 			if err != nil {
