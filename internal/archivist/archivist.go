@@ -189,7 +189,7 @@ func Open(cfg Config) (*Archive, error) {
 	saved, _ := a.savedLimits()
 	a.enforce(saved)
 	a.library, err = volume.Open(volume.Config{
-		FS: cfg.FS, Dir: cfg.Dir, Shelf: a.shelf, ObjectsDir: cfg.ObjectsDir, Params: a.params, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
+		FS: cfg.FS, Dir: cfg.Dir, Shelf: a.shelf, ObjectsDir: cfg.ObjectsDir, Params: a.params, Cores: cfg.Cores, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
 		MemoryBytes: part * libraryShare, EditBytes: part * editsShare, StagedBytes: part * stagedShare,
 	})
 	return a, err

@@ -3,18 +3,28 @@ package objects
 import (
 	"context"
 	"crypto/sha256"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// A Builder adds epochs in a row to a run. It holds a few megabytes, however large they are.
+// partsAtOnce are stored while the next is filled.
+const partsAtOnce = 2
+
+// A Builder adds epochs in a row to a run. It holds a few megabytes, however large they are. Its last call is Flush or Abandon.
 type Builder struct {
 	ctx context.Context
 	run *Run
 	to  side
 	// room, unless nil, may refuse each further part.
 	room func() error
+	// stored, unless nil, is called for each part, from another goroutine.
+	stored  func()
+	storing errgroup.Group
+	failure atomic.Pointer[error]
 
 	epochs  segment
 	lacking uint32
@@ -22,12 +32,19 @@ type Builder struct {
 	looseBytes, heldBytes int
 }
 
-// Build returns a Builder whose objects go to the archive's own disk.
-func (r *Run) Build() *Builder { return &Builder{ctx: context.Background(), run: r, to: local} }
+// Build returns a Builder whose objects go to the archive's own disk. It tells stored of each part, which may then be sent on.
+func (r *Run) Build(stored func()) *Builder {
+	return newBuilder(&Builder{ctx: context.Background(), run: r, to: local, stored: stored})
+}
 
 // BuildAtHome returns a Builder whose objects go straight to the bucket, if there is one.
 func (r *Run) BuildAtHome(ctx context.Context, room func() error) *Builder {
-	return &Builder{ctx: ctx, run: r, to: r.shelf.home(), room: room}
+	return newBuilder(&Builder{ctx: ctx, run: r, to: r.shelf.home(), room: room})
+}
+
+func newBuilder(b *Builder) *Builder {
+	b.storing.SetLimit(partsAtOnce)
+	return b
 }
 
 // Full reports whether it is time for a Flush.
@@ -60,7 +77,7 @@ func (b *Builder) AddRows(written []wire.Written) error {
 	if len(written) == 0 {
 		return nil
 	}
-	e, data := &b.epochs[len(b.epochs)-1], codec.Append(nil, rowsOf(written))
+	e, data := &b.epochs[len(b.epochs)-1], encodeRows(written)
 	c := &e.Changes[len(e.Changes)-1]
 	c.Rows = append(c.Rows, Blob{From: append([]byte(nil), written[0].Key...), data: data})
 	return b.spill(len(data))
@@ -70,16 +87,18 @@ func (b *Builder) AddRows(written []wire.Written) error {
 func (b *Builder) spill(addedBytes int) error {
 	if b.looseBytes += addedBytes; b.looseBytes < fullBytes {
 		return nil
+	} else if err := b.failure.Load(); err != nil {
+		return *err
 	} else if b.room != nil {
 		if err := b.room(); err != nil {
 			return err
 		}
 	}
-	e, part := &b.epochs[len(b.epochs)-1], append(make([]byte, 0, len(partMagic)+b.looseBytes), partMagic...)
+	e, part := &b.epochs[len(b.epochs)-1], append(make([]byte, 0, b.looseBytes+b.looseBytes/16), partMagic...)
 	var moved []*Blob
 	for c, blob := range e.blobs() {
 		if len(blob.data) > 0 {
-			part = blobPiece(e.Number, c, blob).appendTo(part)
+			part = appendBlob(part, e.Number, c, blob)
 			blob.endAt(len(part))
 			moved = append(moved, blob)
 		}
@@ -88,15 +107,30 @@ func (b *Builder) spill(addedBytes int) error {
 	for _, blob := range moved {
 		blob.part = hash
 	}
+	n := e.partName(moved[0])
 	b.looseBytes = 0
-	return b.run.put(b.ctx, b.to, e.partName(moved[0]), part)
+	b.storing.Go(func() error {
+		err := b.run.put(b.ctx, b.to, n, part)
+		if err != nil {
+			b.failure.CompareAndSwap(nil, &err)
+		} else if b.stored != nil {
+			b.stored()
+		}
+		return err
+	})
+	return nil
 }
+
+// Abandon waits for the parts that are on their way, and returns the first failure among all so far.
+func (b *Builder) Abandon() error { return b.storing.Wait() }
 
 // Flush stores the epochs so far. Their segment comes after its parts, so a crash leaves each epoch whole or absent.
 func (b *Builder) Flush() error {
 	epochs := b.epochs
 	if b.epochs, b.looseBytes, b.heldBytes = nil, 0, 0; len(epochs) == 0 {
 		return nil
+	} else if err := b.storing.Wait(); err != nil {
+		return err
 	}
 	_, err := b.run.putSegment(b.ctx, b.to, epochs, b.lacking)
 	return err

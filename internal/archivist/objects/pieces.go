@@ -7,10 +7,14 @@ import (
 	"math"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file divides an object into pieces. Each says what it is, and can be found without the ones
 // before it. So damage costs only the pieces that it touches, and a part is of use without its segment.
+
+// mostFramingBytes bounds what a piece has beside its body, and a blob's piece beside its key and data.
+const mostFramingBytes = 80
 
 type pieceKind uint8
 
@@ -31,16 +35,17 @@ type piece struct {
 	end   int // in its object
 }
 
-// blobPiece returns the piece of a change's Pages, or of some of its Rows.
-func blobPiece(epoch uint64, c *Change, b *Blob) piece {
-	p := piece{kind: rowsPiece, epoch: epoch, shard: c.Shard, body: codec.Append(nil, b)}
+// appendBlob appends the piece of a change's Pages, or of some of its Rows.
+func appendBlob(object []byte, epoch uint64, c *Change, b *Blob) []byte {
+	p := piece{kind: rowsPiece, epoch: epoch, shard: c.Shard, body: codec.Append(spare.Take(b.mostBytes()), b)}
+	defer spare.Give(p.body)
 	if b == &c.Pages {
 		p.kind = pagesPiece
 	}
 	if c.Whole {
 		p.kind += wholeKinds
 	}
-	return p
+	return p.appendTo(object)
 }
 
 // headSum covers where the head lies, so that an object which is stored as a record's value passes for no pieces.

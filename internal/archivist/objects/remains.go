@@ -35,12 +35,12 @@ func sumOf(w *wire.Written) uint16 {
 	return sum
 }
 
-func rowsOf(written []wire.Written) *rows {
+func encodeRows(written []wire.Written) []byte {
 	r := &rows{wire.Records{Written: written}, make([]byte, 0, sumBytes*len(written))}
 	for i := range written {
 		r.sums = binary.BigEndian.AppendUint16(r.sums, sumOf(&written[i]))
 	}
-	return r
+	return codec.Append(make([]byte, 0, new(wire.Delta{Written: written}).Bytes()), r)
 }
 
 func (r *rows) Walk(c *codec.C) {

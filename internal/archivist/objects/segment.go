@@ -25,17 +25,28 @@ const (
 // A segment is some epochs in a row.
 type segment []Epoch
 
+func (s segment) repeatsTable(i int) bool { return i > 0 && bytes.Equal(s[i].table, s[i-1].table) }
+
 func (s segment) encode() []byte {
-	object := []byte(segmentMagic)
+	bytes := len(segmentMagic)
+	for i := range s {
+		if bytes += 2*mostFramingBytes + len(s[i].SignedRoot); !s.repeatsTable(i) {
+			bytes += len(s[i].table)
+		}
+		for _, b := range s[i].blobs() {
+			bytes += b.mostBytes()
+		}
+	}
+	object := append(make([]byte, 0, bytes), segmentMagic...)
 	for i := range s {
 		e := &s[i]
 		table := piece{kind: tablePiece, epoch: e.Number, body: e.table}
-		if i > 0 && bytes.Equal(e.table, s[i-1].table) {
+		if s.repeatsTable(i) {
 			table.body = nil
 		}
 		object = table.appendTo(piece{kind: rootPiece, epoch: e.Number, body: e.SignedRoot}.appendTo(object))
 		for c, b := range e.blobs() {
-			object = blobPiece(e.Number, c, b).appendTo(object)
+			object = appendBlob(object, e.Number, c, b)
 		}
 	}
 	return object
@@ -229,6 +240,9 @@ func (b *Blob) Walk(c *codec.C) {
 		codec.Uint(c, &b.end)
 	}
 }
+
+// mostBytes bounds the length of b's piece.
+func (b *Blob) mostBytes() int { return mostFramingBytes + len(b.From) + len(b.data) }
 
 // endAt has b stand for the same bytes in a part, where its piece has that end.
 func (b *Blob) endAt(end int) { b.offset, b.end, b.data = uint32(end-len(b.data)), uint32(end), nil }

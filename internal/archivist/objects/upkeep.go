@@ -21,6 +21,8 @@ import (
 const (
 	// Segments of fewer than smallEpochs and smallBytes are joined, once they come to packEpochs or fill an object.
 	smallEpochs, smallBytes, packEpochs = 128, fullBytes / 4, 256
+	// roundParts are sent before the segments that they complete.
+	roundParts = 8 * requestsAtOnce
 	// mostFailures in a row show that the fault is the store's, and end a scrub.
 	mostFailures = 8
 )
@@ -87,8 +89,31 @@ func (r *Run) Upload(ctx context.Context, lost func(error)) error {
 		return nil
 	}
 	// The parts are looked at second, so they include all that those segments refer to.
-	waiting := r.entries(func(e entry) bool { return e.side == local && !e.spoilt })
-	err := inParallel(ctx, r.partsOn(local), func(ctx context.Context, n name) error {
+	waiting, parts := r.entries(func(e entry) bool { return e.side == local && !e.spoilt }), r.partsOn(local)
+	// A backlog goes in rounds, so that the backup advances while it is sent.
+	for {
+		round := parts[:min(len(parts), roundParts)]
+		if err := r.uploadParts(ctx, round, lost); err != nil {
+			return err
+		}
+		for _, spoilt := range r.entries(func(e entry) bool { return e.spoilt }) {
+			waiting = slices.DeleteFunc(waiting, func(e entry) bool { return compareEntries(e, spoilt) == 0 })
+		}
+		ready := len(waiting)
+		if parts = parts[len(round):]; len(parts) > 0 {
+			if i := slices.IndexFunc(waiting, func(e entry) bool { return e.last >= parts[0].first }); i >= 0 {
+				ready = i
+			}
+		}
+		if err := r.uploadSegments(ctx, waiting[:ready], lost); err != nil || len(parts) == 0 {
+			return err
+		}
+		waiting = waiting[ready:]
+	}
+}
+
+func (r *Run) uploadParts(ctx context.Context, parts []name, lost func(error)) error {
+	return inParallel(ctx, parts, func(ctx context.Context, n name) error {
 		data, err := Read(ctx, r.shelf.stores[local], r.path(n.String()))
 		if isLoss(err, local) {
 			lost(err)
@@ -102,13 +127,11 @@ func (r *Run) Upload(ctx context.Context, lost func(error)) error {
 		}
 		return r.remove(ctx, local, n)
 	})
-	if err != nil {
-		return err
-	}
-	for _, spoilt := range r.entries(func(e entry) bool { return e.spoilt }) {
-		waiting = slices.DeleteFunc(waiting, func(e entry) bool { return compareEntries(e, spoilt) == 0 })
-	}
-	// They go one by one, so that a crash leaves no hole, which would look like a lost object.
+}
+
+// uploadSegments sends them one by one, so that a crash leaves no hole, which would look like a lost object.
+// That is quick enough, since those of a backlog are joined, and a large epoch lies mostly in parts.
+func (r *Run) uploadSegments(ctx context.Context, waiting []entry, lost func(error)) (err error) {
 	sent := r.first
 	groups(waiting, func(group []entry, _ bool) {
 		assert.That(group[0].first >= sent, "segments go to the bucket in the order of their epochs")

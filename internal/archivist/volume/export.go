@@ -262,6 +262,7 @@ func (v *Volume) Export(ctx context.Context) error {
 		return err
 	}
 	x, b := v.backlog, v.run.BuildAtHome(ctx, room)
+	defer func() { _ = b.Abandon() }() // Flush has returned any failure that matters.
 	if v.backlog = nil; x == nil || x.next != missing[0].First || x.table.Lacking() > 0 {
 		// Pebble may have forgotten a table without an error, and its epochs must not pass for idle ones.
 		if err := v.checkEpochs(); err != nil {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file remembers the head of each page that a Writer has checked. The next write to that page then costs
@@ -21,10 +23,10 @@ import (
 
 const (
 	// A head's room is a power of two from leastRoomBytes up to diskBlockBytes, and then whole blocks.
-	leastRoomBytes, diskBlockBytes = 256, 4 << 10
+	leastRoomBytes, diskBlockBytes = 512, 4 << 10
 	maxHeadBytes                   = 1 << 20
 	// A head is written again once its edits would pass maxEditBytes, or the memory for them is used up.
-	maxEditBytes = 1 << 10
+	maxEditBytes = 1280
 )
 
 // A headFile is safe for concurrent use. It remembers nothing until it is opened.
@@ -50,22 +52,30 @@ type shardHeads struct {
 	all []storedHead
 }
 
+func (s *shardHeads) at(slot uint32) *storedHead {
+	s.all = append(s.all, make([]storedHead, max(0, int(slot)+1-len(s.all)))...)
+	return &s.all[slot]
+}
+
+// A pageHead is what is remembered of a page.
+type pageHead struct {
+	// From get, the page is its records after the edits. For put, the records include those.
+	records, edits head
+	crown          crown
+	// deletions counts those since the page was last read from the index.
+	deletions int
+}
+
+// A storedHead has its records in the file, and then a crown.
 type storedHead struct {
 	// name is a keyed hash of the page's digest, or zero for no head.
 	name       uint64
 	offset     int64
 	bytes, sum uint32
-	edits      head // since it was written
-	deletions  uint8
-}
-
-// A lineage says how a head came about, if not from the index.
-type lineage struct {
-	// edits, unless empty, lead to it from what is written for its slot while that has the digest before.
-	before scheme.Scalar
-	edits  head
-	// deletions counts those since the page was last read from the index.
-	deletions int
+	// edits, unless empty, are those since it was written, and then the crown that they led to.
+	edits     []byte
+	deletions uint8
+	wanted    bool
 }
 
 func (f *headFile) init(v *Volume) {
@@ -101,37 +111,51 @@ func (f *headFile) use(shard uint32, work func(s *shardHeads)) {
 	work(s)
 }
 
-// get reads the head of l's i'th page into buffer. The page is that after the edits, which must not be changed.
-func (f *headFile) get(l *List, i int, buffer head) (written head, since lineage, ok bool) {
-	info := l.PageInfo(i)
-	f.use(l.Shard, func(s *shardHeads) {
+// get reports whether it has set h to a page's head. Its records lie in the buffer, and its edits must not be changed.
+func (f *headFile) get(shard uint32, info wire.PageInfo, h *pageHead, buffer *[]byte) (ok bool) {
+	f.use(shard, func(s *shardHeads) {
 		if int(info.Slot) >= len(s.all) || s.all[info.Slot].name != f.nameOf(info.Digest) {
 			return
 		}
 		stored := &s.all[info.Slot]
-		written, since = slices.Grow(buffer[:0], int(stored.bytes))[:stored.bytes], lineage{edits: stored.edits, deletions: int(stored.deletions)}
-		n, _ := f.file.ReadAt(written, stored.offset) // A failed read is a short one.
-		ok = n == len(written) && crc32.Checksum(written, castagnoli) == stored.sum
+		*buffer = slices.Grow((*buffer)[:0], int(stored.bytes))[:stored.bytes]
+		n, _ := f.file.ReadAt(*buffer, stored.offset) // A failed read is a short one.
+		if ok = n == len(*buffer) && crc32.Checksum(*buffer, castagnoli) == stored.sum; !ok {
+			return
+		}
+		h.records, h.edits, h.deletions = h.crown.cutFrom(*buffer), nil, int(stored.deletions)
+		if len(stored.edits) > 0 {
+			h.edits = h.crown.cutFrom(stored.edits)
+		}
 	})
-	return written, since, ok
+	return ok
 }
 
-// put remembers h as the head of l's i'th page.
-func (f *headFile) put(l *List, i int, h head, from lineage) {
-	info := l.PageInfo(i)
-	f.use(l.Shard, func(s *shardHeads) {
-		s.all = append(s.all, make([]storedHead, max(0, int(info.Slot)+1-len(s.all)))...)
-		stored := &s.all[info.Slot]
-		if n := len(from.edits); 0 < n && n <= maxEditBytes && stored.name == f.nameOf(from.before) && f.library.editBytes.take(n-len(stored.edits)) {
-			stored.edits = slices.Clone(from.edits)
-		} else if f.release(stored); len(h) <= maxHeadBytes {
-			stored.offset, stored.bytes, stored.sum = f.allot(roomFor(len(h))), uint32(len(h)), crc32.Checksum(h, castagnoli)
-			_, _ = f.file.WriteAt(h, stored.offset) // The sum shows a failure.
+// put remembers a page's head. Unless before is zero, its edits go on from what get gave for that digest of the same slot.
+func (f *headFile) put(shard uint32, info wire.PageInfo, h *pageHead, before scheme.Scalar) {
+	f.use(shard, func(s *shardHeads) {
+		stored, editBytes := s.at(info.Slot), len(h.edits)+crownBytes
+		if !before.IsZero() && stored.name == f.nameOf(before) && editBytes <= maxEditBytes && f.library.editBytes.take(editBytes-len(stored.edits)) {
+			stored.edits = h.crown.appendTo(append(make([]byte, 0, editBytes), h.edits...))
+		} else if f.release(stored); len(h.records) <= maxHeadBytes {
+			data := h.crown.appendTo(append(spare.Take(len(h.records)+crownBytes), h.records...))
+			stored.offset, stored.bytes, stored.sum = f.allot(roomFor(len(data))), uint32(len(data)), crc32.Checksum(data, castagnoli)
+			_, _ = f.file.WriteAt(data, stored.offset) // The sum shows a failure.
+			spare.Give(data)
 		} else {
 			return
 		}
-		stored.name, stored.deletions = f.nameOf(info.Digest), uint8(from.deletions)
+		stored.name, stored.deletions = f.nameOf(info.Digest), uint8(h.deletions)
 	})
+}
+
+// want reports whether a slot has no head, and could be given one. It says so only once, since some pages never get one.
+func (f *headFile) want(shard, slot uint32) (wanted bool) {
+	f.use(shard, func(s *shardHeads) {
+		stored := s.at(slot)
+		wanted, stored.wanted = stored.name == 0 && !stored.wanted, true
+	})
+	return wanted
 }
 
 // allot returns where there is so much room. The last that was released comes first, since it has just been read.
@@ -157,7 +181,7 @@ func (f *headFile) release(stored *storedHead) {
 		f.free[roomBytes] = append(f.free[roomBytes], stored.offset)
 		f.library.editBytes.give(len(stored.edits))
 	}
-	*stored = storedHead{}
+	*stored = storedHead{wanted: true}
 }
 
 // keepOnly forgets the shards that have no list. It must not overlap get or put.

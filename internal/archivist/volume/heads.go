@@ -103,28 +103,3 @@ func (h head) appendWritten(written []wire.Written) head {
 	}
 	return h
 }
-
-// plant adds to f the cells of the page that has h's records in a range.
-func (h head) plant(f *page.Forest, keys wire.KeyRange) {
-	c := page.Cell{Lo: keys.Lo, Hi: keys.Hi}
-	if len(h) == 0 {
-		f.AddCell(&c)
-		return
-	}
-	key, rest := h.key(), h[h.firstBytes():]
-	if len(rest) > 0 {
-		first := page.Cell{Lo: keys.Lo, Hi: page.Fence(key, rest.key()), Record: page.Record{Key: key, ValueHash: *h.valueHash()}}
-		f.AddCell(&first)
-		loBytes := len(first.Hi)
-		for {
-			h, key, rest = rest, rest.key(), rest[rest.firstBytes():]
-			if len(rest) == 0 {
-				break
-			}
-			loBytes = f.AddBetween(loBytes, key, rest.key(), h.valueHash())
-		}
-		c.Lo = key[:loBytes]
-	}
-	c.Record = page.Record{Key: key, ValueHash: *h.valueHash()}
-	f.AddCell(&c)
-}

@@ -56,6 +56,7 @@ type Config struct {
 	// Writers keep up to EditBytes of their pages' latest edits, and StagedBytes of rows that are yet to be exported. Both save only time.
 	EditBytes, StagedBytes int64
 	Files                  int // the most to hold open
+	Cores                  int
 	Log                    *slog.Logger
 	// Fail ends the process after a failed write to a log, whose outcome is unknown (R13).
 	Fail func(error)

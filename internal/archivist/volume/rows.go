@@ -68,10 +68,18 @@ func splitRowKey(rowKey []byte) (prefix []byte, offset uint32) {
 	return rowKey[:n], ^binary.BigEndian.Uint32(rowKey[n:])
 }
 
-// keyOf is the inverse of appendRowPrefix, in new memory.
-func keyOf(prefix []byte) []byte {
-	return bytes.ReplaceAll(prefix[1:len(prefix)-2], []byte{0, 0xff}, []byte{0})
+// appendKey is the inverse of appendRowPrefix.
+func appendKey(dst, prefix []byte) []byte {
+	for rest := prefix[1 : len(prefix)-2]; ; {
+		i := bytes.IndexByte(rest, 0)
+		if i < 0 {
+			return append(dst, rest...)
+		}
+		dst, rest = append(dst, rest[:i+1]...), bytes.TrimPrefix(rest[i+1:], []byte{0xff})
+	}
 }
+
+func keyOf(prefix []byte) []byte { return appendKey(make([]byte, 0, len(prefix)), prefix) }
 
 // epochMapper lets Pebble skip the blocks that have no row of the epochs wanted. An old
 // page's range may cover any number of keys that were added later.
@@ -120,16 +128,24 @@ type scan struct {
 
 func (v *Volume) scan(db *pebble.DB, keys wire.KeyRange, first, last uint64, read func(s *scan) error) error {
 	s := &scan{first: v.offset(max(first, v.first)), last: v.offset(last)}
-	o := &pebble.IterOptions{LowerBound: appendRowPrefix(nil, keys.Lo), UpperBound: []byte{rowKind + 1}}
-	if len(keys.Hi) > 0 {
-		o.UpperBound = appendRowPrefix(nil, keys.Hi)
-	}
+	o := new(pebble.IterOptions)
+	o.LowerBound, o.UpperBound = rowBounds(keys)
 	o.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(epochProperty, uint64(s.first), uint64(s.last)+1, nil)}
 	return iterate(db, o, func(it *pebble.Iterator) error {
 		s.Iterator = it
 		return read(s)
 	})
 }
+
+func rowBounds(keys wire.KeyRange) (lower, upper []byte) {
+	if len(keys.Hi) == 0 {
+		return appendRowPrefix(nil, keys.Lo), []byte{rowKind + 1}
+	}
+	return appendRowPrefix(nil, keys.Lo), appendRowPrefix(nil, keys.Hi)
+}
+
+// within gives s another range, which costs less than another scan does.
+func (s *scan) within(keys wire.KeyRange) { s.SetBounds(rowBounds(keys)) }
 
 // from moves to the first key at or after key, and reports whether there is one.
 func (s *scan) from(key []byte) bool {
@@ -182,46 +198,96 @@ func emptyKey(digest scheme.Scalar) []byte {
 	return append([]byte{emptyKind}, new(digest.Bytes())[:]...)
 }
 
+// A headReader hashes the values that it reads side by side.
+type headReader struct {
+	key, values []byte
+	waiting     []unhashed
+	messages    []page.Message
+}
+
+// An unhashed value ends at one offset among the values, and its entry at another in the head.
+type unhashed struct{ valueEnd, entryEnd int }
+
+// read appends the live records of a scan from a key on. stretch is called for each deleted key that is at least the
+// longStretch'th in a row, with how many those are, and returns a key to skip to, if any. With false, nothing is appended.
+func (r *headReader) read(h head, s *scan, from []byte, stretch func(first, key []byte, passed int) (skipTo []byte, goOn bool)) (_ head, whole bool) {
+	const hashedAtOnce = 128
+	var first []byte
+	start, passed := len(h), 0
+	for ok := s.from(from); ok; {
+		r.key = appendKey(r.key[:0], s.prefix)
+		var skipTo []byte
+		switch row := s.row(); {
+		case !row.deleted() && row[0] == inline:
+			h, r.values, passed = h.with(r.key, new([sha256.Size]byte), false), append(r.values, row[1:]...), 0
+			if r.waiting = append(r.waiting, unhashed{len(r.values), len(h)}); len(r.waiting) == hashedAtOnce {
+				r.hash(h)
+			}
+		case !row.deleted():
+			h, passed = h.with(r.key, new(row.hash()), false), 0
+		default:
+			if passed++; passed == 1 {
+				first = append(first[:0], r.key...)
+			} else if passed >= longStretch {
+				if skipTo, ok = stretch(first, r.key, passed); !ok {
+					r.values, r.waiting = r.values[:0], r.waiting[:0]
+					return h[:start], false
+				}
+			}
+		}
+		if skipTo != nil {
+			ok = s.from(skipTo)
+		} else {
+			ok = s.next()
+		}
+	}
+	r.hash(h)
+	return h, true
+}
+
+func (r *headReader) hash(h head) {
+	start := 0
+	for _, u := range r.waiting {
+		r.messages = append(r.messages, page.Message{Data: r.values[start:u.valueEnd], Sum: (*[sha256.Size]byte)(h[u.entryEnd-sha256.Size:])})
+		start = u.valueEnd
+	}
+	page.SumAll(r.messages)
+	clear(r.messages)
+	r.values, r.waiting, r.messages = r.values[:0], r.waiting[:0], r.messages[:0]
+}
+
 // readPage returns the records in a range at an epoch, and its long stretches. At the first
 // of those it looks up the stretches of the pages with some digests, and from then on skips them.
 func (v *Volume) readPage(epoch uint64, keys wire.KeyRange, like []scheme.Scalar) (p *page.Page, found stretches, err error) {
-	p = &page.Page{Lo: keys.Lo, Hi: keys.Hi}
+	var h head
 	err = v.use(func(db *pebble.DB) error {
-		return v.scan(db, keys, 0, epoch, func(s *scan) error {
+		return v.scan(db, keys, 0, epoch, func(s *scan) (err error) {
 			var known stretches
-			var start []byte // of the deleted keys that have just been passed
-			passed := 0
-			for ok := s.from(keys.Lo); ok; {
-				key := s.key()
-				if r := s.row(); !r.deleted() {
-					p.Records, passed, ok = append(p.Records, page.Record{Key: key, ValueHash: r.hash()}), 0, s.next()
-					continue
+			h, _ = new(headReader).read(nil, s, keys.Lo, func(first, key []byte, passed int) (skipTo []byte, goOn bool) {
+				if passed == longStretch {
+					found = append(found, wire.KeyRange{Lo: bytes.Clone(first)})
 				}
-				switch passed++; passed {
-				case 1:
-					start = key
-				case longStretch:
-					found = append(found, wire.KeyRange{Lo: start})
-					for ; len(like) > 0; like = like[1:] {
-						var more stretches
-						if err := get(db, emptyKey(like[0]), &more); err != nil && !errors.Is(err, pebble.ErrNotFound) {
-							return err
-						}
-						known = append(known, more...)
+				for ; len(like) > 0; like = like[1:] {
+					var more stretches
+					if failed := get(db, emptyKey(like[0]), &more); failed != nil && !errors.Is(failed, pebble.ErrNotFound) {
+						err = failed
+						return nil, false
 					}
+					known = append(known, more...)
 				}
-				if passed >= longStretch {
-					found[len(found)-1].Hi = key
-					if i := slices.IndexFunc(known, func(r wire.KeyRange) bool { return r.Has(key) }); i >= 0 {
-						ok = s.from(known[i].Hi)
-						continue
-					}
+				found[len(found)-1].Hi = bytes.Clone(key)
+				if i := slices.IndexFunc(known, func(r wire.KeyRange) bool { return r.Has(key) }); i >= 0 {
+					skipTo = known[i].Hi
 				}
-				ok = s.next()
-			}
-			return nil
+				return skipTo, true
+			})
+			return err
 		})
 	})
+	p = &page.Page{Lo: keys.Lo, Hi: keys.Hi}
+	for e := range h.entries() {
+		p.Records = append(p.Records, page.Record{Key: slices.Clip(e.key()), ValueHash: *e.valueHash()})
+	}
 	return p, found, err
 }
 

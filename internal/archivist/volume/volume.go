@@ -415,6 +415,9 @@ const (
 	blockBytes, tableBytes = 32 << 10, 32 << 20
 	// Each memtable has a log of its size, which stays on the disk to be used again.
 	minMemTableBytes, maxMemTableBytes, memTableShare = 1 << 20, 16 << 20, 16
+	// Following reads no rows, so it pays to leave flushedRuns before they are merged into a level of baseMemTables,
+	// and to have each further level only levelRatio times as large. See journal/cheap-archive.md.
+	flushedRuns, baseMemTables, levelRatio = 8, 16, 5
 	// maxWriters are the follower's, its successor's and the one that fills gaps.
 	maxWriters = 3
 )
@@ -432,8 +435,14 @@ func (v *Volume) options(how access) *pebble.Options {
 		}},
 	}
 	for i := range o.Levels {
-		o.Levels[i].BlockSize, o.TargetFileSizes[i] = blockBytes, tableBytes
+		if o.Levels[i].BlockSize, o.TargetFileSizes[i] = blockBytes, tableBytes; 0 < i && i < len(o.Levels)-2 {
+			// These levels have few of the bytes, and write each many times.
+			o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		}
 	}
+	o.L0CompactionThreshold, o.L0StopWritesThreshold = 2*flushedRuns, 4*flushedRuns // Pebble halves the first.
+	o.LBaseMaxBytes, o.Experimental.LevelMultiplier = baseMemTables*int64(o.MemTableSize), levelRatio
+	o.CompactionConcurrencyRange = func() (lower, upper int) { return 1, max(1, cfg.Cores) }
 	return o
 }
 

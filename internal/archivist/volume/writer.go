@@ -324,11 +324,12 @@ func (w *Writer) checkFolder() error {
 
 // export stores the objects of the epoch that has just been indexed, on the archive's own disk.
 func (w *Writer) export(x *exporter, k known) error {
-	b, next := w.run.Build(), *x
+	b, next := w.run.Build(w.Touch), *x
 	err := next.export(b, k)
 	if err == nil {
 		err = b.Flush()
 	}
+	err = cmp.Or(b.Abandon(), err)
 	switch {
 	case err == nil:
 		*x = next

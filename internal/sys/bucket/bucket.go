@@ -2,7 +2,6 @@
 package bucket
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -82,11 +81,11 @@ func Get(ctx context.Context, s Store, name string, mostBytes int64) ([]byte, er
 		return nil, err
 	}
 	defer r.Close()
-	var data bytes.Buffer
-	if n, err := data.ReadFrom(io.LimitReader(r, mostBytes+1)); err != nil {
+	data, err := io.ReadAll(io.LimitReader(r, mostBytes+1))
+	if err != nil {
 		return nil, err
-	} else if n > mostBytes {
+	} else if int64(len(data)) > mostBytes {
 		return nil, fmt.Errorf("%s in %v: %w", name, s, ErrTooLarge)
 	}
-	return data.Bytes(), nil
+	return data, nil
 }
