@@ -8,7 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A node counts as behind for behindGaps after its delay was a whole gap.
+// A node counts as behind for behindGaps after its usual delay was over a gap, or that of one gap over one and a half.
 const behindGaps = 8
 
 // A batch that has waited for company has one part in promptPart of the gap left.
@@ -42,7 +42,7 @@ func (d *Delay) note(longest *time.Duration, took time.Duration) {
 	if d.env.Now()-d.since > d.gap*3/2 {
 		d.endGap()
 	}
-	if *longest = max(*longest, took); d.round+d.wait > d.gap {
+	if *longest = max(*longest, took); d.round+d.wait > d.gap*3/2 || d.Usual() > d.gap {
 		d.behindUntil = d.env.Now() + behindGaps*d.gap
 	}
 }

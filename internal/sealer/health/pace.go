@@ -53,7 +53,7 @@ func (t *Tracker) delayOf(n *node) time.Duration {
 	}
 	pace := n.paces.usual()
 	if pace.Behind {
-		return t.mostDelay * 3 / 2
+		return 2 * t.mostDelay // a whole round, and as long a wait
 	}
 	return t.mostDelay * time.Duration(pace.BusyPercent) / 100
 }

@@ -23,8 +23,9 @@ const (
 	aimedDelay, easyDelay = 0.5, 0.45
 	// Others take its shards until their own delay would be fullDelay, or fullestDelay if it is behind.
 	fullDelay, fullestDelay = 0.6, 0.85
-	// A node may be behind for a reason of its own. So up to one in behindPart are relieved by any that is not.
-	behindPart = 8
+	// A node may be behind for a reason of its own. So up to one in behindPart are relieved by any that is not, if they have
+	// ownFactor times the median delay. With less, the time that the node is left with would be lacking on all the others.
+	behindPart, ownFactor = 8, 2
 	// It takes reactionEpochs until primaries have moved and the reports show it.
 	reactionEpochs = 2
 	// A node that is not behind is first watched for one plan for each doubtBytes that a core leads, up to maxDoubtPlans.
@@ -53,7 +54,7 @@ type pace struct {
 	handicap, burden float64
 	// carried is the host's at this plan, and measured at the last, which is all that its delay can show.
 	carried, measured    float64
-	pressed              bool // it is behind, or has a slow disk
+	behind, slowDisk     bool
 	unreachable, lagging bool
 	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
 	forgiveFrom          uint64 // the end of its probation
@@ -98,7 +99,7 @@ func (r *round) weighPaces() {
 		n.Behind = n.Behind && !h.surging
 		n.SlowProcessor = r.lastingly(h, n.SlowProcessor && !h.surging) || n.Behind
 		h.slow = n.SlowProcessor || n.SlowDisk
-		p.pressed, p.unreachable, p.lagging = n.Behind || n.SlowDisk, n.Unreachable, n.Lagging
+		p.behind, p.slowDisk, p.unreachable, p.lagging = n.Behind, n.SlowDisk, n.Unreachable, n.Lagging
 		if r.earlier == 0 {
 			p.carried = h.carried
 		}
@@ -120,7 +121,8 @@ func (r *round) weighPaces() {
 			if p.handicap = max(0, min(p.handicap, mostLeads-h.carried/meanLeads)); h.carried >= meanLeads*(1-tolerance/4) {
 				p.handicap = 0
 			}
-			if r.beat >= p.forgiveFrom {
+			// Its time cannot be spared while the others are slow.
+			if r.beat >= p.forgiveFrom || r.medianDelay > health.Slow && h.delay <= restingDelay {
 				p.handicap = max(0, p.handicap-max(1, 3*(1-h.delay/restingDelay))*r.interval.Seconds()/forgiveTime.Seconds())
 				p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
 			}
@@ -179,9 +181,10 @@ func (r *round) mayRelieve(s *shard, from, to *host) bool {
 		return !taker.unreachable // Without clients a shard takes no writes, so any load elsewhere is better.
 	case r.passesQuota(to, s.weight) || to.delay > health.Behind:
 		return false
-	case giver.pressed || giver.lagging:
+	case giver.behind || giver.slowDisk || giver.lagging:
 		even := r.meanLeads() * float64(r.wanted) / float64(max(1, len(r.lightest)-r.behind))
-		return (delay <= fullestDelay || r.behind <= max(1, len(r.lightest)/behindPart)) && to.carried <= max(evenSlack*even, mostLeads*r.meanLeads()-s.weight)
+		own := r.behind <= max(1, len(r.lightest)/behindPart) && (!giver.behind || from.delay > ownFactor*r.medianDelay)
+		return (own || delay <= fullestDelay) && to.carried <= max(evenSlack*even, mostLeads*r.meanLeads()-s.weight)
 	case to.delay <= restingDelay:
 		return delay <= fullDelay && to.carried+s.weight <= mostLeads*r.meanLeads()
 	}
