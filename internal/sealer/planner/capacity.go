@@ -23,8 +23,8 @@ const (
 	aimedDelay, easyDelay = 0.5, 0.45
 	// Others take its shards until their own delay would be fullDelay, or fullestDelay if it is behind.
 	fullDelay, fullestDelay = 0.6, 0.85
-	// A node may be behind for a reason of its own. So up to one in behindPart are relieved by any that is not, if they have
-	// ownFactor times the median delay. With less, the time that the node is left with would be lacking on all the others.
+	// A node that is behind with ownFactor times the median delay has a reason of its own, and gives up all its primaries. Up to one
+	// in behindPart are then relieved by any node that is not behind. With less, the time that it was left with would be lacking on the others.
 	behindPart, ownFactor = 8, 2
 	// It takes reactionEpochs until primaries have moved and the reports show it.
 	reactionEpochs = 2
@@ -54,7 +54,8 @@ type pace struct {
 	handicap, burden float64
 	// carried is the host's at this plan, and measured at the last, which is all that its delay can show.
 	carried, measured    float64
-	behind, slowDisk     bool
+	pressed              bool       // it is behind for a reason of its own, or has a slow disk
+	delays               [2]float64 // at this plan and the last
 	unreachable, lagging bool
 	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
 	forgiveFrom          uint64 // the end of its probation
@@ -96,10 +97,11 @@ func (r *round) weighPaces() {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
 		h.delay, h.taken = r.health.Delay(n.Node), float64(n.MachinePercent)/100
 		// Readers would take whatever time a surging node's primaries left, and more caches are on their way.
-		n.Behind = n.Behind && !h.surging
+		n.Behind = n.Behind && !h.surging && h.delay > ownFactor*r.medianDelay
 		n.SlowProcessor = r.lastingly(h, n.SlowProcessor && !h.surging) || n.Behind
 		h.slow = n.SlowProcessor || n.SlowDisk
-		p.behind, p.slowDisk, p.unreachable, p.lagging = n.Behind, n.SlowDisk, n.Unreachable, n.Lagging
+		p.pressed, p.unreachable, p.lagging = n.Behind || n.SlowDisk, n.Unreachable, n.Lagging
+		p.delays = [...]float64{h.delay, p.delays[0]}
 		if r.earlier == 0 {
 			p.carried = h.carried
 		}
@@ -113,9 +115,10 @@ func (r *round) weighPaces() {
 		case n.Behind:
 			p.handicap, p.forgiveFrom = mostLeads, max(p.forgiveFrom, r.beat+r.epochsIn(probation))
 		case n.SlowProcessor && (p.changedAt == 0 || r.state.BeatsSince(p.changedAt) >= reactionEpochs):
-			// So much of its work is to go that it has time to spare.
-			excess := (1 - max(r.medianDelay, aimedDelay)/h.delay) * (h.weight + health.LeadCost*h.carried)
-			p.handicap, p.changedAt = max(p.handicap, mostLeads-max(0, h.carried-excess/health.LeadCost)/meanLeads), r.state.Epoch
+			// So much of its work is to go that it has time to spare. While the others have none, the delay rises far faster than the work.
+			work := h.carried + h.weight/health.LeadCost*float64(oneIf(r.medianDelay <= aimedDelay))
+			kept := max(0, h.carried-work*(1-max(r.medianDelay, aimedDelay)/h.delay))
+			p.handicap, p.changedAt = max(p.handicap, mostLeads-kept/meanLeads), r.state.Epoch
 		case !n.SlowProcessor && !n.Lagging && h.delay <= max(r.medianDelay, easyDelay):
 			// It keeps what it bears. If that is a whole share, the trouble passed before anyone could help.
 			if p.handicap = max(0, min(p.handicap, mostLeads-h.carried/meanLeads)); h.carried >= meanLeads*(1-tolerance/4) {
@@ -151,6 +154,12 @@ func (r *round) weighPaces() {
 func (r *round) lastingly(h *host, slow bool) bool {
 	p := &r.paces[h.ID.Number()]
 	doubt := 2 * min(r.bytes/uint64(max(1, len(r.lightest)*h.cores))/doubtBytes, maxDoubtPlans)
+	if h.delay > health.Behind {
+		doubt = min(doubt, 2)
+	}
+	if r.medianDelay > aimedDelay {
+		doubt = max(doubt, 2) // The delays of busy nodes scatter widely.
+	}
 	if slow {
 		p.suspicion = min(p.suspicion, 2*doubt) + 2
 	} else if p.suspicion > 0 {
@@ -168,7 +177,8 @@ func (r *round) spare(h *host) {
 // delayWith returns the delay that h is expected to have with what it has just been given, and so much more.
 func (r *round) delayWith(h *host, more float64) float64 {
 	p := &r.paces[h.ID.Number()]
-	return h.delay + max(h.delay, r.medianDelay)*max(0, h.carried+more-min(p.carried, p.measured))/r.meanLeads()
+	delay := slices.Max(p.delays[:])
+	return delay + max(delay, r.medianDelay)*max(0, h.carried+more-min(p.carried, p.measured))/r.meanLeads()
 }
 
 // mayRelieve reports whether to may take s from a host that is past its quota. A new primary has terms to make and
@@ -181,10 +191,11 @@ func (r *round) mayRelieve(s *shard, from, to *host) bool {
 		return !taker.unreachable // Without clients a shard takes no writes, so any load elsewhere is better.
 	case r.passesQuota(to, s.weight) || to.delay > health.Behind:
 		return false
-	case giver.behind || giver.slowDisk || giver.lagging:
+	case giver.pressed || giver.lagging:
 		even := r.meanLeads() * float64(r.wanted) / float64(max(1, len(r.lightest)-r.behind))
-		own := r.behind <= max(1, len(r.lightest)/behindPart) && (!giver.behind || from.delay > ownFactor*r.medianDelay)
-		return (own || delay <= fullestDelay) && to.carried <= max(evenSlack*even, mostLeads*r.meanLeads()-s.weight)
+		return (delay <= fullestDelay || r.behind <= max(1, len(r.lightest)/behindPart)) && to.carried <= max(evenSlack*even, mostLeads*r.meanLeads()-s.weight)
+	case from.delay > health.Behind:
+		return delay <= fullestDelay && to.carried+s.weight <= mostLeads*r.meanLeads()
 	case to.delay <= restingDelay:
 		return delay <= fullDelay && to.carried+s.weight <= mostLeads*r.meanLeads()
 	}
