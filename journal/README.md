@@ -1091,6 +1091,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A replica's recovery as a package](recovery-package.md)
 - [What a recovery does before it signs](recovery-plan.md)
 - [Coming back under load](recovery-under-load.md)
+- [Refusing reads at once](refusing-reads.md)
 - [Repair](repair.md)
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)

@@ -32,5 +32,5 @@ echo "shards that were given caches: $(cat "$work"/c/logs/* | grep 'caching a ho
 jq -nr --slurpfile a "$work/base" --slurpfile b "$work/burst" --argjson n $((BURST_SECONDS / 5)) '
 	[range($n + 5) as $i | $a[$i] as $x | (if $i >= 2 and $i < $n + 2 then $b[$i - 2] else null end) as $y
 		| $x + {sealed: ($x.sealed_per_s + $y.sealed_per_s // 0 | round), answered: ($x.reads_per_s + $y.reads_per_s // 0 | round)}]
-	| (.[] | "sealed \(.sealed), read \(.answered); of the first publisher, \(.late_acks_percent)% late writes, \(.late_reads_percent)% late reads, \(.refused_reads) failed"),
+	| (.[] | "sealed \(.sealed), read \(.answered); of the first publisher, \(.late_acks_percent)% late writes, \(.late_reads_percent)% late or failed reads, \(.slow_reads_percent)% slow, \(.refused_reads) failed"),
 		"\(.[2 + $n / 2:2 + $n] | map(.sealed) | add / length | round) sealed a second in the overload"'

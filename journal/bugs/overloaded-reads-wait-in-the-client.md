@@ -2,7 +2,7 @@
 State: open
 Kind: broken promise
 Found by: a tester (a model), in runs at the limits
-Test: `TestKnownReadsThatCannotBeServedInTimeFailAtOnce`
+Test: `TestKnownASmallExcessOfReadsFailsAtOnce`
 
 **How it shows.** At three times the peak, most reads are late by seconds. On three nodes with 128 shards a fifth then failed, while a third more writes were sealed than at the peak.
 

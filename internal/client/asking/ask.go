@@ -124,6 +124,7 @@ type asking[T any] struct {
 	named      map[*remote.Node][]*remote.Node // to which each has referred
 	seeds      []*remote.Node                  // nil until their turn begins
 	recovering bool                            // some node has said that it is
+	shed       error                           // with which it has ended, since the client is swamped
 	lastResort bool                            // it began when all the rounds had failed
 }
 
@@ -161,7 +162,7 @@ func (a Ask[T]) runOnce(ctx context.Context, k *Asker) (*asking[T], error) {
 
 // begin asks the first node, and returns how long to wait.
 func (s *asking[T]) begin(ctx context.Context) time.Duration {
-	if s.beginRound(); !s.askNext(ctx) {
+	if s.beginRound(); s.shedUnasked() || !s.askNext(ctx) {
 		return s.pause()
 	}
 	s.race(ctx)
@@ -178,7 +179,7 @@ func (s *asking[T]) race(ctx context.Context) {
 	if len(rest) > 1 && rest[0].OnSlowerMachine(rest[1]) && !rest[1].Shunned() {
 		rest[0], rest[1] = rest[1], rest[0]
 	}
-	if s.waiting[0].to.OnSlowerMachine(rest[0]) && !rest[0].Shunned() {
+	if s.waiting[0].to.OnSlowerMachine(rest[0]) && !rest[0].Shunned() && !rest[0].Full(remote.Now()) {
 		s.askNext(ctx)
 		s.starved = false // It can do without.
 	}
@@ -211,7 +212,7 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 	timer := time.NewTimer(max(wait, soonest))
 	defer timer.Stop()
 	defer s.withdraw()
-	for ; ; timer.Reset(max(wait, soonest)) {
+	for ; s.shed == nil; timer.Reset(max(wait, soonest)) {
 		var r remote.Reply[T]
 		due := remote.Now() + wait
 		select {
@@ -232,6 +233,7 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 			return s.failures[r.From]
 		case ctx.Err() != nil:
 			return s.giveUp(ctx)
+		case s.shed != nil:
 		case s.shortcutFailed():
 			return s.failure()
 		case r.From == nil && s.onlySilentSeedsLeft():
@@ -251,6 +253,8 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 			wait = s.roundPause()
 		}
 	}
+	s.asker.Directory.Swamp().Shed()
+	return s.shed
 }
 
 // giveUp never returns nil. No failure is on record when the time ran out
@@ -450,7 +454,8 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	}
 	if s.next < len(s.queue) && len(s.waiting) > 0 && !bySeeds {
 		last := s.waiting[len(s.waiting)-1]
-		if waited := remote.Now() - last.sentAt; waited < s.Pace.longest && !last.to.StallsBeside(s.queue[s.next]) && !s.Pace.MayHedge() {
+		waited, next := remote.Now()-last.sentAt, s.queue[s.next]
+		if waited < s.Pace.longest && (next.Full(remote.Now()) || !last.to.StallsBeside(next) && !s.Pace.MayHedge()) {
 			return min(waited, s.Pace.longest-waited)
 		}
 	}
@@ -528,6 +533,7 @@ func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
 	if s.asker.OnFailure != nil {
 		s.asker.OnFailure(n, err)
 	}
+	s.shedBy(n, err)
 	if s.record(n, err); errors.Is(err, remote.ErrNotSent) {
 		s.credit, s.transient = s.credit+1, true
 		return

@@ -46,6 +46,7 @@ type Directory struct {
 
 	surveys   atomic.Int32 // under way
 	recheckAt atomic.Int64
+	swamp     Swamp
 }
 
 // NewDirectory returns a directory whose nodes' requests end with lifetime, or after timeout.

@@ -17,6 +17,13 @@ const epochWait = 3 * time.Second
 
 // Fetch returns the body of n's reply to a read. It ends with ctx, or as n's directory says.
 func (n *Node) Fetch(ctx context.Context, path string, q *httpwire.Query, body []byte) ([]byte, error) {
+	if n.front != nil || isFollowUp(path) || path == httpwire.PathCosigned {
+		return n.fetchOnce(ctx, path, q, body)
+	}
+	return n.fetchInTurn(ctx, func() ([]byte, error) { return n.fetchOnce(ctx, path, q, body) })
+}
+
+func (n *Node) fetchOnce(ctx context.Context, path string, q *httpwire.Query, body []byte) ([]byte, error) {
 	var held time.Duration
 	if q.Have.Set && q.MinEpoch > q.Have.N || path == httpwire.PathCosigned || path == httpwire.PathStatement && q.MinEpoch > 0 {
 		held = epochWait

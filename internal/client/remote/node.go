@@ -51,6 +51,8 @@ type Node struct {
 	awayAt       atomic.Int64        // when it last left a request without a reply
 	sendingAt    atomic.Int64        // when some of a large reply last came
 	crawlingAt   atomic.Int64        // the same, of one that had been arriving for crawlTime
+	fullAt       atomic.Int64        // when it last refused a read for its load
+	pausedUntil  atomic.Int64        // see fetchInTurn
 	arriving     func(time.Duration) // NoteSending, bound once
 	misledUntil  atomic.Int64        // its maps are not wanted before
 	shunnedUntil atomic.Int64

@@ -45,9 +45,9 @@ func (n *Node) StallsBeside(other *Node) bool {
 	return stalled > int64(stallMemory/stallingPart) && stalled > stallingFactor*other.stalls.stalled.Load()
 }
 
-// Stalling reports whether n has lately kept readers waiting, so that more readers would fare no better there.
+// Stalling reports whether n has lately kept readers waiting or refused them, so that more readers would fare no better there.
 func (n *Node) Stalling(at time.Duration) bool {
-	return n.stalls.stalled.Load() > int64(stallMemory/stallingPart) && at-time.Duration(n.stalls.notedAt.Load()) < stallMemory
+	return n.Full(at) || n.stalls.stalled.Load() > int64(stallMemory/stallingPart) && at-time.Duration(n.stalls.notedAt.Load()) < stallMemory
 }
 
 // WithinAStallOf reports whether the longer way to n, if it is one, costs a read less than a usual stall of other would.

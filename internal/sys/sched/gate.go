@@ -14,15 +14,22 @@ const (
 	// whole. The first is twice what a usual load's reads take: too many writes are for flow control to stop, and reads
 	// that are held back cost more, so that a share near their need keeps them held back for good.
 	batchShare, vitalShare = 0.6, 0.3
+	// In a pressed process they keep pressedShare beside a Batch job. With more, it would seal under nine tenths of its peak.
+	pressedShare = 0.5
 	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
 	leastLowShare = 0.15
 	// The process is taken to get at least leastGot of its cores. While it is pressed, its reads and jobs are taken to get leastCounted.
 	leastGot, leastCounted = 0.1, 0.03
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
 	maxReadWait, maxRetryAfter = 100 * time.Millisecond, time.Second
+	// Reads are swamped once they have been past their share for swampTime, but for gaps of under swampGap. Waiting then makes
+	// all of them late, and serves no more. So none waits, and those that are refused stay away until a share of swampRest is saved up.
+	swampTime, swampGap, swampRest = 400 * time.Millisecond, 200 * time.Millisecond, 10 * time.Millisecond
 	// requestPrice is about what HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
 	// In a process that is pressed, the waits and the switches of threads bring that to pressedPrice.
 	requestPrice, pressedPrice = 40 * time.Microsecond, 120 * time.Microsecond
+	// Jobs go on yielding while the process gets ownShare of its cores, and its reads take floodRatio of the jobs' time. A usual load's take 0.4.
+	ownShare, floodRatio = 0.5, 0.66
 	// Reads that are under way for crowdedShare of the time have all that they can get.
 	crowdedShare = 0.8
 )
@@ -38,6 +45,7 @@ type Gate struct {
 	// These say that jobs are behind, that reads are past their lesser share too, and that they have spent most of their savings.
 	holding, tight, spent atomic.Bool
 	pressed               atomic.Bool // as the Turns are
+	swamped               atomic.Bool
 	all, low              tally
 	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
@@ -45,9 +53,10 @@ type Gate struct {
 	// The shares that all reads keep, that they must be within for low priority to count for nothing, and that it keeps.
 	kept, lesser, lowest account
 	paidAt               time.Duration
+	owingSince, owingAt  time.Duration // the start and the end so far of the last stretch in which reads were past their share
 	gotAt                time.Duration
 	// These are of the whole process, and of its reads and its Batch and Vital jobs.
-	got, counted usage
+	got, jobs, reads usage
 
 	// These are for the caller of Crowded.
 	crowdedAt, chargedThen, cpuThen time.Duration
@@ -190,16 +199,26 @@ func (g *Gate) Delay() time.Duration {
 	if g == nil {
 		return 0
 	}
-	wait, _ := g.waits(&g.all)
-	return wait
+	// Even refusals must keep to the share.
+	if wait, _ := g.waits(&g.all); !g.swamped.Load() || wait > maxReadWait {
+		return wait
+	}
+	return 0
 }
 
 // Shed is told for how long some reads have been left so. Unless they are to be served, it returns a time after which to come back.
 func (g *Gate) Shed(waited time.Duration) (retryAfter time.Duration) {
-	if g == nil || waited <= maxReadWait || !g.spent.Load() {
+	switch {
+	case g == nil || !g.spent.Load():
 		return 0
+	case waited > maxReadWait:
+		return min(waited, maxRetryAfter)
+	case g.swamped.Load():
+		if wait, _ := g.waits(&g.all); wait > 0 {
+			return min(wait+swampRest, maxRetryAfter)
+		}
 	}
-	return min(waited, maxRetryAfter)
+	return 0
 }
 
 // Holding reports whether the jobs are behind.
@@ -229,6 +248,8 @@ func (g *Gate) await(a *tally) (retryAfter time.Duration) {
 	wait, queued := g.waits(a)
 	if wait+queued > maxReadWait {
 		return min(wait+queued, maxRetryAfter)
+	} else if wait > 0 && a == &g.all && g.swamped.Load() {
+		return wait + swampRest
 	} else if wait > 0 {
 		a.waiting.Add(1)
 		time.Sleep(wait)
@@ -265,30 +286,50 @@ func (g *Gate) look(now time.Duration) {
 	if s.turns.Advance(now); s.turns.Unweighed() >= weighGap {
 		s.weigh(now)
 	}
-	if elapsed := now - g.gotAt; elapsed >= weighGap {
-		g.got.follow(s.processCPU(), elapsed)
-		g.counted.follow(s.cpu[machine.Batch]+s.cpu[machine.Vital]+time.Duration(g.all.charged.Load()), elapsed)
-		g.gotAt = now
-	}
+	g.follow(now)
 	// Jobs that wait for a core take all that the process can get, which is less than its cores if it shares them.
 	var got, divided float64
+	beside := batchShare
 	if s.turns.Lag() > g.slack {
 		got = max(g.got.cores, leastGot*float64(s.cores))
 		// What is not counted is the overhead of both, in the loop, the kernel and the collector. It must not all come out of the jobs' share.
 		if divided = got; s.turns.pressed {
-			divided = max(g.counted.cores, leastCounted*float64(s.cores))
+			divided, beside = max(g.jobs.cores+g.reads.cores, leastCounted*float64(s.cores)), pressedShare
 		}
 	}
 	wanted, vital := s.turns.Wanted(), min(len(s.turns.running[machine.Vital]), s.cores)
 	free := got * float64(s.cores-wanted) / float64(s.cores)
-	share := divided * (vitalShare*float64(vital) + batchShare*float64(wanted-vital)) / float64(s.cores)
+	share := divided * (vitalShare*float64(vital) + beside*float64(wanted-vital)) / float64(s.cores)
 	g.kept.settle(&g.all, now-g.paidAt, free+share)
 	g.lesser.settle(&g.all, now-g.paidAt, free+share/2)
 	g.lowest.settle(&g.low, now-g.paidAt, divided*leastLowShare)
 	g.paidAt = now
+	if now-g.owingAt > swampGap {
+		g.owingSince = now
+	}
+	if g.kept.debt > 0 {
+		g.owingAt = now
+	}
+	g.swamped.Store(now-g.owingSince >= swampTime)
 	g.holding.Store(got > 0)
 	g.tight.Store(g.lesser.debt > 0)
 	g.spent.Store(g.kept.debt > -scale(maxReadWait/10, g.kept.cores))
+}
+
+func (g *Gate) follow(now time.Duration) {
+	if s, elapsed := g.s, now-g.gotAt; elapsed >= weighGap {
+		g.got.follow(s.processCPU(), elapsed)
+		g.jobs.follow(s.cpu[machine.Batch]+s.cpu[machine.Vital], elapsed)
+		g.reads.follow(time.Duration(g.all.charged.Load()), elapsed)
+		g.gotAt = now
+	}
+}
+
+// squeezed reports whether jobs that stopped yielding would take their time from the process's own reads, and not from other programs.
+// The kernel would then keep those from their share, and the Gate would not know that they wait.
+func (g *Gate) squeezed(now time.Duration) bool {
+	g.follow(now)
+	return g.got.cores >= ownShare*float64(g.s.cores) && g.reads.cores >= floodRatio*g.jobs.cores
 }
 
 // expect follows each change of the turns. The lag grows no faster than time passes.

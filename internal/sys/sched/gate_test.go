@@ -24,7 +24,8 @@ type flood struct {
 	low                  bool
 }
 
-// run returns the cores' worth of reads that were charged once the jobs were behind, the refusals and the longest wait.
+// run returns the cores' worth of reads that were charged once the jobs were behind, the refusals and the longest wait of a read that
+// was served after the first second.
 func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Duration) {
 	const slack, length = 250 * time.Millisecond, 10 * time.Second
 	synctest.Test(t, func(*testing.T) {
@@ -51,7 +52,9 @@ func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Dur
 						continue
 					}
 					mu.Lock()
-					longest = max(longest, s.now()-asked)
+					if asked > slack+time.Second {
+						longest = max(longest, s.now()-asked)
+					}
 					mu.Unlock()
 					time.Sleep(f.cost)
 					charged.Add(int64(f.cost))
@@ -75,15 +78,15 @@ func TestReadsKeepTheirShareWhileJobsAreBehind(t *testing.T) {
 		refuses bool
 	}{
 		"no jobs":           {flood{1, 0, 4, 1, machine.Batch, ms, false}, 4, false},
-		"a batch":           {flood{1, 1, 4, 1, machine.Batch, ms, false}, batchShare, false},
-		"vital upkeep":      {flood{1, 1, 4, 1, machine.Vital, ms, false}, vitalShare, false},
-		"a shared core":     {flood{1, 1, 4, 0.5, machine.Batch, ms, false}, batchShare / 2, false},
+		"a batch":           {flood{1, 1, 4, 1, machine.Batch, ms, false}, batchShare, true},
+		"vital upkeep":      {flood{1, 1, 4, 1, machine.Vital, ms, false}, vitalShare, true},
+		"a shared core":     {flood{1, 1, 4, 0.5, machine.Batch, ms, false}, batchShare / 2, true},
 		"a crowd":           {flood{1, 1, 100, 1, machine.Batch, ms, false}, batchShare, true},
-		"two cores of four": {flood{4, 2, 8, 4, machine.Batch, ms, false}, 2 + 2*batchShare, false},
+		"two cores of four": {flood{4, 2, 8, 4, machine.Batch, ms, false}, 2 + 2*batchShare, true},
 		"only low priority": {flood{1, 1, 8, 1, machine.Batch, ms, true}, batchShare / 2, false},
 	} {
 		got, refused, longest := test.run(t)
-		if math.Abs(got-test.want) > test.want/5 || refused > 0 != test.refuses || longest > maxReadWait {
+		if math.Abs(got-test.want) > test.want/5 || refused > 0 != test.refuses || longest > maxReadWait || longest > 0 && !test.low {
 			t.Errorf("%s: reads had %.2f cores, want %.2f; %d were refused, and one waited for %v", name, got, test.want, refused, longest)
 		}
 	}

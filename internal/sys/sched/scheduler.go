@@ -94,7 +94,7 @@ func (s *Scheduler) newJob(class machine.Class, work func()) *job {
 	j := &job{Turn: Turn{Class: class}}
 	j.Start = func() {
 		pool := s.yielding
-		if j.at = j.began; s.turns.Overdue() {
+		if j.at = j.began; s.turns.Overdue() && !s.gate.squeezed(j.at) {
 			pool = s.plain
 		}
 		pool.Go(func() { s.run(j, work) })
@@ -204,6 +204,7 @@ func (s *Scheduler) weigh(now time.Duration) {
 	}
 	s.turns.Weigh(s.pressingCPU, s.pressingWait, now)
 	s.pressingCPU, s.pressingWait = 0, 0
+	s.gate.follow(now)
 }
 
 // change has f call the Turns, and sees to what follows from that.

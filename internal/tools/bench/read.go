@@ -65,6 +65,7 @@ func (r *runner) endRead(timing int, due time.Duration, check func() *Evidence, 
 	if r.meter.latency[timing].add(latency); timing != rangeReads {
 		r.meter.stretches.at(due).add(latency)
 	}
+	r.timeEnd(timing, due)
 	r.meter.read.Add(1)
 	if rand.Float64() < r.options.VerifyShare {
 		r.underWay.Go(func() { r.verify(check) })
@@ -72,8 +73,15 @@ func (r *runner) endRead(timing int, due time.Duration, check func() *Evidence, 
 }
 
 func (r *runner) failRead(timing int, due time.Duration, cause string) {
+	r.timeEnd(timing, due)
 	if r.fail(timing, "read: "+cause); timing != rangeReads {
 		r.meter.stretches.at(due).fail()
+	}
+}
+
+func (r *runner) timeEnd(timing int, due time.Duration) {
+	if timing == latestReads {
+		r.meter.latency[readEnds].add(time.Since(r.start) - due)
 	}
 }
 

@@ -15,6 +15,7 @@ const (
 	rootGaps
 	rootAges  // from a root's sealing to its arrival, by two machines' clocks
 	ownDelays // from when a read was due until this machine began it
+	readEnds  // of latestReads, until an answer or a failure
 	timings
 )
 
@@ -66,6 +67,9 @@ type Figures struct {
 	// Unlike a p99, the shares past the limits can be averaged over several machines' parts.
 	LateAcksPercent  float64 `json:"late_acks_percent"`
 	LateReadsPercent float64 `json:"late_reads_percent"`
+	// These time a read at the latest epoch until it ends, so one that is refused at once is not slow.
+	ReadEndP99MS     float64 `json:"read_end_p99_ms"`
+	SlowReadsPercent float64 `json:"slow_reads_percent"`
 	// These tell how much of the reads' time had passed before the load machine began them.
 	OwnDelayP99MS  float64 `json:"own_delay_p99_ms"`
 	OwnLatePercent float64 `json:"own_late_percent"`
@@ -102,6 +106,7 @@ func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
 		OldReadP99MS: l[oldReads].quantileMS(0.99), RangeP99MS: l[rangeReads].quantileMS(0.99),
 		MaxRootGapMS: l[rootGaps].slowestMS(), RootAgeP50MS: l[rootAges].quantileMS(0.5),
 		LateAcksPercent: l[acks].latePercent(ackLimit), LateReadsPercent: l[latestReads].latePercent(readLimit),
+		ReadEndP99MS: l[readEnds].quantileMS(0.99), SlowReadsPercent: l[readEnds].latePercent(readLimit),
 		OwnDelayP99MS: l[ownDelays].quantileMS(0.99), OwnLatePercent: l[ownDelays].latePercent(readLimit),
 		Refused: l[acks].failed() + refusedReads, RefusedReads: refusedReads,
 		UnknownWrites: r.unknown - earlier.unknown, WrongAnswers: r.wrong - earlier.wrong,
