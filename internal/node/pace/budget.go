@@ -64,9 +64,9 @@ func LeastBudget(interval time.Duration) float64 {
 	return float64(interval*floorPercent/100) / float64(assumedWriteCost)
 }
 
-// Beside says how many plain writes the last round had. To cut the parts to less than half as much work
+// Beside says how many plain writes the last round had. To cut the parts to less than a third as much work
 // would gain little time, and leave a backlog of them that never drains.
-func (b *Budget) Beside(plain int) { b.beside = float64(plain) / 2 }
+func (b *Budget) Beside(plain int) { b.beside = float64(plain) / 3 }
 
 // Restrain keeps a round from trying much more than has been in time. It is for a round that plain writes may have to follow.
 // It may have as much work as the last round's plain writes were, which shows what the links carry, if the cores have the capacity.

@@ -14,7 +14,7 @@ const (
 	// It takes its shards in hastePercent of the time for that work, since some of it comes only after the offers.
 	hastePercent = 75
 	// Writes that have given way get owedPercent of the next gap in any case.
-	owedPercent = 30
+	owedPercent = 20
 )
 
 // offersAhead is what the parts of transactions add to a round.
