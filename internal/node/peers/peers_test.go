@@ -53,6 +53,16 @@ func TestABackupIsCopiedBeforeThePrimary(t *testing.T) {
 	}
 }
 
+func TestThePrimaryIsCopiedBeforeABackupThatHasFarLessTime(t *testing.T) {
+	n := nodetest.New(t)
+	s := n.Serve(nodetest.State(0, 2))
+	n.Pulse(2, wire.Pulse{BusyPercent: 40})
+	n.Pulse(3, wire.Pulse{BusyPercent: 70})
+	if got := n.Peers.Sources(s); len(got) != 2 || got[0].ID != 2 {
+		t.Errorf("got the sources %v, want the primary and then the backup", got)
+	}
+}
+
 func TestPulsesAreSparseUnlessAFailoverRestsOnThem(t *testing.T) {
 	const beats = 6 * liveness.SparsePulses
 	for _, test := range []struct {

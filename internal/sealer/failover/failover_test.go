@@ -163,3 +163,19 @@ func TestComplaintsOfABypassDoNotDateALaterTrouble(t *testing.T) {
 		t.Error("a primary that has only just got stuck is taken to have sealed nothing for a minute")
 	}
 }
+
+func TestOnlyAPrimaryThatIsBehindLosesItsShardWithTheSealThatPrefersAnother(t *testing.T) {
+	for delay, want := range map[time.Duration]int{900 * time.Millisecond: 0, 1100 * time.Millisecond: 1} {
+		s := newScene(t)
+		s.Beat += 100
+		for p, delay := range map[wire.Peer]time.Duration{1: delay, 2: 0} {
+			s.tracker.Hear(s.Node(p).CurrentBoot(), &wire.Report{HasHealth: true, Epoch: s.Epoch, Lags: []wire.Lag{{Shard: wire.WholeNode, For: delay}}})
+		}
+		seal := &ledger.Seal{Epoch: s.Epoch + 1, Changes: []ledger.Change{{Kind: ledger.Prefer, Generation: s.Shard(0).Generation, Node: 2}}}
+		got := s.HandBacks(seal, nil, 10, s.now)
+		seal.Changes = append(seal.Changes, got...)
+		if s.Apply(&ledger.Entry{Seal: seal}); len(got) != want || s.Shard(0).Primary != wire.Peer(1+want) {
+			t.Errorf("with a delay of %v there are the hand-backs %+v, and %v leads", delay, got, s.Shard(0).Primary)
+		}
+	}
+}

@@ -192,7 +192,7 @@ func (r *round) mayRelieve(s *shard, from, to *host) bool {
 	case r.passesQuota(to, s.weight) || to.delay > health.Behind:
 		return false
 	case giver.pressed || giver.lagging:
-		even := r.meanLeads() * float64(r.wanted) / float64(max(1, len(r.lightest)-r.behind))
+		even := r.meanLeads() * float64(r.wanted) / float64(max(1, len(r.lightest)-min(r.behind, max(1, len(r.lightest)/laggingPart))))
 		return (delay <= fullestDelay || r.behind <= max(1, len(r.lightest)/behindPart)) && to.carried <= max(evenSlack*even, mostLeads*r.meanLeads()-s.weight)
 	case from.delay > health.Behind:
 		return delay <= fullestDelay && to.carried+s.weight <= mostLeads*r.meanLeads()

@@ -46,6 +46,7 @@ type world struct {
 	loads    []wire.Load                 // by shard; the traffic is for one epoch
 	heat     func(wire.Peer) []wire.Heat // may be nil
 	pace     func(wire.Peer) wire.Pace   // may be nil
+	delay    func(wire.Peer) float64     // in seconds; nil for nodes of release 17d23150
 	log      bool                        // a split leaves the records behind, and the writes go on above
 	down     map[wire.Peer]bool
 	room     map[wire.Peer]int64 // as reported
@@ -149,6 +150,9 @@ func (w *world) report() {
 		}
 		for _, number := range w.unchecked[n.ID] {
 			r.Unready, r.Lags = append(slices.Clone(r.Unready), number), append(r.Lags, wire.Lag{Shard: number, Attests: true, Unchecked: true})
+		}
+		if w.delay != nil {
+			r.Lags = append(r.Lags, wire.Lag{Shard: wire.WholeNode, For: time.Duration(w.delay(n.ID) * float64(time.Second))})
 		}
 		if w.pace != nil {
 			r.Pace = new(w.pace(n.ID))

@@ -87,9 +87,9 @@ func TestCopiesMakeNoWriteLate(t *testing.T) {
 	}
 }
 
-// One machine is so busy that a batch takes it a second. No write is late for that until another machine is lost.
-// The copies cost nothing here, so this does not show what they take from the batches.
-func TestKnownALostMachineMakesNoWriteLateBesideABusyOne(t *testing.T) {
+// lateBesideABusyMachine has one machine so busy that a batch takes it a second. No write is late for that until another machine
+// is lost. It judges the writes from so long after that one's shards have learners. Each piece of a copy takes pieceTime.
+func lateBesideABusyMachine(t *testing.T, pieceTime, after time.Duration) error {
 	const beats = 8
 	c := oneCoreNodes(t, churnLayout(6, 8))
 	c.putToEachShard()
@@ -101,18 +101,32 @@ func TestKnownALostMachineMakesNoWriteLateBesideABusyOne(t *testing.T) {
 	}
 
 	lost.stop()
+	for _, p := range c.nodes {
+		p.UpkeepTime = pieceTime
+	}
 	c.await("learners", func() bool {
 		return slices.ContainsFunc(c.current, func(s *ledger.Shard) bool {
 			return s != nil && len(s.Learners) > 0 && slices.Contains(s.Members, lost.ID)
 		})
 	})
+	c.writeTimes(int(after/c.interval), 0, func() {})
 	times := c.writeTimes(beats, 0, func() {})
 	late := slices.DeleteFunc(slices.Clone(times), func(took time.Duration) bool { return took <= ackLimit })
-	var shown error
 	if len(late)*100 > len(times) {
-		shown = fmt.Errorf("%d of %d writes were late, and the slowest took %v", len(late), len(times), slices.Max(late))
+		return fmt.Errorf("%d of %d writes were late, and the slowest took %v", len(late), len(times), slices.Max(late))
 	}
-	known.Bug(t, "copies-make-acknowledgements-late", shown)
+	return nil
+}
+
+// Until the copy is whole, each seal needs the busy member.
+func TestKnownALostMachineMakesNoWriteLateBesideABusyOne(t *testing.T) {
+	known.Bug(t, "copies-make-acknowledgements-late", lateBesideABusyMachine(t, 10*time.Second, 0))
+}
+
+func TestALearnerTakesOverTheAttestingFromABusyMachine(t *testing.T) {
+	if err := lateBesideABusyMachine(t, 0, 6*time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 // The complaints about the first shard are lost until the others have their writes.
