@@ -85,7 +85,8 @@ func (s *Service) Retired(sh *shards.Shard, r *replica.Retirement, upper *shards
 func (s *Service) Forget() {
 	// A client asks after a write once no batch within its deadline can be sealed.
 	const askedLater = verify.DeadlineBeats + 2
-	s.pool.Forget(s.session.Interims().Back(s.OldestKept(s.session.Epoch()), askedLater))
+	usual := s.session.Interims().Back(s.OldestKept(s.session.Epoch()), askedLater)
+	s.pool.Forget(s.prover.asked.keptFrom(usual, s.session.Interims().Back(usual, lingerBeats)))
 	s.disk.ClearShelf(s.OldestStored())
 	s.borrowed.Store(new(slices.DeleteFunc(slices.Clone(s.borrowings()), func(b borrowing) bool {
 		return s.shards.Get(b.shard.Shard()) != b.shard || b.shard.IDsFrom() >= b.newest

@@ -36,6 +36,7 @@ type Prover struct {
 	disk       disk
 	askSealers func(wire.Message) (wire.Message, error)
 	views      atomic.Pointer[views]
+	asked      demand
 
 	// foreign has the sealers' replies since the views foreignSince came.
 	foreignMu    sync.Mutex
@@ -211,7 +212,7 @@ const maxPathBytes, maxLeafBytes = 1 << 10, 4 << 10
 func (p *proving) follow(search *idtable.Search, lo []byte) {
 	var read []*idtable.Cut // newest first
 	for link, needed := search.Next(); needed; link, needed = search.Next() {
-		if len(read) == 0 {
+		if p.asked.note(link.Epoch); len(read) == 0 {
 			if cut := p.pool.Provable(link); cut != nil {
 				search.Add(cut)
 				continue

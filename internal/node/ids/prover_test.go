@@ -125,6 +125,37 @@ func TestTheUsualRefusalNeedsNoDiskAndAnAnswerNeverWaitsForIt(t *testing.T) {
 	}
 }
 
+func TestLateInquiriesKeepTheirCutsInMemoryWhileTheyLast(t *testing.T) {
+	const age = 20
+	b := newBench(t, 1)
+	var sealed [][]httpwire.Inquired
+	needsDisk := func() (slow bool) {
+		items := sealed[len(sealed)-age]
+		proven, err := b.ids.prover.Inquire(items, func() error { slow = true; return nil })
+		if left, _ := b.unproven(proven, items); err != nil || len(left) > 0 {
+			t.Fatalf("%d writes are not proven: %v", len(left), err)
+		}
+		return slow
+	}
+	pass := func(epochs int, asking bool) {
+		for range epochs {
+			sealed = append(sealed, b.seal(1))
+			if b.retire(); asking {
+				needsDisk()
+			}
+		}
+	}
+	if pass(age, false); !needsDisk() {
+		t.Fatal("the first late inquiry found its cuts in memory")
+	}
+	if pass(age, true); needsDisk() {
+		t.Error("late inquiries go on reading the disk")
+	}
+	if pass(lingerEpochs+2, false); !needsDisk() {
+		t.Error("the cuts stay after the last of them")
+	}
+}
+
 func TestAnInquiryReadsOnlySoMuchAndAskingAgainGetsTheRest(t *testing.T) {
 	const shards = 300
 	b := newBench(t, shards)
