@@ -35,7 +35,7 @@ type lane struct {
 	// Parts of transactions are all in again, where no node's rest parts them. They leave in one order
 	// for all nodes, which would otherwise fill their credit with parts of different transactions.
 	fresh, again queue
-	partBytes    int64 // of those
+	partBytes    int64 // of those, but for the ones that are shed
 	unordered    bool
 	// loaded is the writer's list, which may be nil in tests, and isLoaded says that the lane is in it.
 	loaded   *[]*lane

@@ -38,6 +38,7 @@ type transaction struct {
 	rounds     []int
 	unfinished int // parts
 	heard      int // parts whose first attempt has ended
+	overloaded int // parts whose last attempt was refused for load
 	attempts   int // the most of any part
 	// over is set once a part has finished. The others are then not sent again: either the outcome is
 	// known, or they would wait in vain for that one. Only an appeal moves the deadline from then on.
@@ -54,6 +55,8 @@ type part struct {
 	of *transaction
 	// kept says that its attempt did not get a later deadline.
 	kept bool
+	// overloaded says that its last attempt was refused for load.
+	overloaded bool
 }
 
 func newTransaction(whole wire.Txn, id wire.RequestID, term term) *transaction {
@@ -200,8 +203,16 @@ func dropNeedless(departures []departure) (_ []departure, needless []*pending) {
 	return slices.DeleteFunc(departures, func(d departure) bool { return len(d.writes) == 0 }), needless
 }
 
-// comparePlaces puts parts in the order in which their transactions were released.
-func comparePlaces(a, b *pending) int { return cmp.Compare(a.place, b.place) }
+// comparePlaces puts parts in the order in which their transactions were released, and those that are shed last.
+func comparePlaces(a, b *pending) int {
+	switch {
+	case a.shed == b.shed:
+		return cmp.Compare(a.place, b.place)
+	case a.shed:
+		return 1
+	}
+	return -1
+}
 
 // recordPart is what record does for a part alone. It reports whether the attempt expired only because it kept a deadline that can now move.
 func (p *pending) recordPart() (revived bool) {
@@ -211,6 +222,12 @@ func (p *pending) recordPart() (revived bool) {
 	if p.attempts == 1 {
 		t.heard++
 	}
+	if overloaded := v.reason == Overloaded; overloaded && !p.part.overloaded {
+		t.overloaded, p.part.overloaded = t.overloaded+1, true
+	} else if !overloaded && p.part.overloaded {
+		t.overloaded, p.part.overloaded = t.overloaded-1, false
+	}
+	p.shed = p.part.overloaded && t.overloaded >= t.unfinished
 	if v.reason.isHopeless() {
 		t.stalled = int(p.part.Before) + 1
 	} else if first := int(p.part.Before); first < t.stalled && t.stalled <= first+len(p.part.Own()) {

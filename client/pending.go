@@ -31,6 +31,8 @@ type pending struct {
 	wire.Write
 	part  *part  // nil unless it is one of a transaction
 	place uint64 // of that transaction, among all that were released
+	// shed says that all that transaction's nodes refuse it (T11). They will go on doing so, and may take others meanwhile.
+	shed  bool
 	from  *submission
 	index int
 	table *routing.Table

@@ -52,7 +52,7 @@ type obstacle struct {
 }
 
 func (l *lane) countPart(p *pending, sign int64) {
-	if p.isPart() {
+	if p.isPart() && !p.shed {
 		l.partBytes += sign * int64(p.Size())
 	}
 }

@@ -89,3 +89,21 @@ func TestEveryNodeGetsThePartsOfTheSameTransactionsFirst(t *testing.T) {
 		t.Errorf("they left in the order %v", got)
 	}
 }
+
+func TestAShedTransactionHoldsUpNoOther(t *testing.T) {
+	for refusals, wantFirst := range map[int]uint64{1: 1, 2: 2} {
+		txn := &transaction{unfinished: 2}
+		old := []*pending{{part: &part{of: txn}, place: 1}, {part: &part{of: txn}, place: 1}}
+		for _, p := range old[:refusals] {
+			p.last = verdict{outcome: Refused, reason: Overloaded}
+			p.recordPart()
+		}
+		var l lane
+		l.add(old[refusals-1], 0)
+		takesRoom := l.partRoom() < assumedCreditBytes
+		l.add(&pending{part: new(part), place: 2}, 0)
+		if first := slices.MinFunc(l.again, comparePlaces).place; first != wantFirst || takesRoom != (refusals == 1) {
+			t.Errorf("with %d of two parts refused, transaction %d leaves first, and the refused one takes room: %t", refusals, first, takesRoom)
+		}
+	}
+}

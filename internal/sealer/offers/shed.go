@@ -23,6 +23,9 @@ func MostParts(cores int, memoryBytes int64) int {
 	return int(min(int64(partsPerCore*min(cores, mostCores)), memoryBytes/partBytes))
 }
 
+// A share grows by at most mostStep at a seal. Clients keep what was refused, and all that a step lets in comes at once.
+const mostStep = 0.11
+
 // Shedding at all nodes needs the word of more than one in witnessPart of those that can lead shards.
 const witnessPart = 4
 
@@ -79,10 +82,9 @@ func (b *Book) Limit(mostParts, primaries int, salt func() uint32) {
 	}
 	quota, atNode := max(believed, level(demands, most)), map[wire.Peer]admitted{}
 	for _, node := range slices.Sorted(maps.Keys(loads)) {
-		if next := b.adjust(b.atNode[node], b.everywhere, loads[node], quota, salt); len(next) > 0 {
-			atNode[node] = next
-		}
+		atNode[node] = b.adjust(b.atNode[node], b.everywhere, loads[node], quota, salt)
 	}
+	align(atNode, loads)
 	b.everywhere, b.atNode, b.shedAt = b.adjust(b.everywhere, nil, all, most, salt), atNode, map[wire.Peer]wire.Sheds{}
 	b.sheds = b.list(nil)
 	for node, own := range atNode {
@@ -105,7 +107,7 @@ func (s *shedding) adjust(own, other admitted, waiting load, most float64, salt 
 	for _, q := range queues {
 		before, factor := min(own.of(q), other.of(q)), fair/waiting[q]
 		if factor > 1 {
-			before, factor = own.of(q), min(math.Sqrt(factor), 2) // What it lets in shows only two seals later.
+			before, factor = own.of(q), min(math.Sqrt(factor), 2, 1+mostStep/own.of(q)) // What it lets in shows only two seals later.
 		} else if before*wire.ShedParts <= 1 {
 			// So few could not be too many, unless their publisher tries request ids until the fingerprints suit.
 			if s.salts == nil {
@@ -118,6 +120,31 @@ func (s *shedding) adjust(own, other admitted, waiting load, most float64, salt 
 		}
 	}
 	return next
+}
+
+// align gives a queue one share at all nodes whose own are within a factor of alike of the median. They would otherwise differ
+// by chance, and a part that some node admits beyond the least waits in vain. Liars move an honest node's by that factor at most.
+func align(atNode map[wire.Peer]admitted, loads map[wire.Peer]load) {
+	const alike = 1.5
+	shares := map[wire.Queue][]float64{}
+	for node, own := range atNode {
+		for _, q := range queuesOf(own, loads[node]) {
+			shares[q] = append(shares[q], own.of(q))
+		}
+	}
+	for _, all := range shares {
+		slices.Sort(all)
+	}
+	for node, own := range atNode {
+		for _, q := range queuesOf(own, loads[node]) {
+			if median := shares[q][(len(shares[q])-1)/2]; max(own.of(q)/median, median/own.of(q)) <= alike {
+				own[q] = median
+			}
+		}
+		if maps.DeleteFunc(own, func(_ wire.Queue, share float64) bool { return share >= 1 }); len(own) == 0 {
+			delete(atNode, node)
+		}
+	}
 }
 
 // level returns how much each of some demands may have, if all may have most. It is infinite if they all fit. It sorts them.

@@ -126,6 +126,16 @@ func TestT11TheLeaderShedsHoweverFewNodesHaveTheParts(t *testing.T) {
 	}
 }
 
+func TestT11NodesWithLikeLoadsShedTheSameTransactions(t *testing.T) {
+	c := newCrowd()
+	for epoch := range 6 {
+		turns := c.seal(c.backlogs(publisher{txns: 30_000, nodes: 3}), true).turns
+		if a, b, c := turns[1].Shed, turns[2].Shed, turns[3].Shed; a == 0 || a != b || b != c {
+			t.Errorf("at seal %d the nodes shed %d, %d and %d", epoch, a, b, c)
+		}
+	}
+}
+
 func TestT11AFewNodesCannotHaveTransactionsShedAtOthers(t *testing.T) {
 	c := newCrowd()
 	for range 4 {
