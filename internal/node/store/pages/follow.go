@@ -1,7 +1,9 @@
 package pages
 
 import (
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/gather"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
@@ -80,19 +82,19 @@ func (b *ShardCache) EndCheck(v *Version, records, headBytes int64) {
 	}
 }
 
-// KeepChecked follows a MatchesAfresh that has accepted e, and keeps what spares the next reader its tree. The first touch of the memory for a page
+// KeepChecked is given the tree that has shown e to be right, and keeps what spares the next reader its tree. The first touch of the memory for a page
 // can cost more than its check, so only a favoured shard caches that, which would otherwise read it again. Later batches may have been applied meanwhile.
-func (b *ShardCache) KeepChecked(h *gather.Hasher, v *Version, i int, e entries) {
+func (b *ShardCache) KeepChecked(tree page.Tree, v *Version, i int, e entries) {
 	slot := v.Dir().Slot(i)
 	digest := v.Values().Get(slot)
 	if b.sizes.Note(slot, len(e)); b.ranked() == favoured && b.cache.hasRoomAt(favoured, len(e)) {
-		h.GiveAllLeaves(e)
+		e.TakeLeaves(tree)
 		b.offer(slot, newCachedPage(digest, e, v.Seq()))
 		return
 	}
 	var sum uint64
 	if len(e) > 0 {
-		sum = h.LeafSum()
+		sum = rows.LeafSum(tree)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

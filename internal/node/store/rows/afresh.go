@@ -39,17 +39,17 @@ func (h *Hasher) AddAfresh(slot uint32, lo, hi []byte, e Entries) (records, byte
 	}
 }
 
-// LeafSum returns, after Digests, the checksum of the leaves of the one page that h has.
-func (h *Hasher) LeafSum() (sum uint64) {
-	for i := range h.Forest.Cells() {
-		sum += binary.LittleEndian.Uint64(h.Forest.Leaf(i)[:])
+// LeafSum returns the checksum of the leaves of a page's tree.
+func LeafSum(t page.Tree) (sum uint64) {
+	for i := range t.Cells() {
+		sum += binary.LittleEndian.Uint64(t[2*i][:])
 	}
 	return sum
 }
 
-// GiveAllLeaves gives that page's entries the leaves that Digests computed.
-func (h *Hasher) GiveAllLeaves(e Entries) {
+// TakeLeaves gives a page's entries the leaves of its tree.
+func (e Entries) TakeLeaves(t page.Tree) {
 	for i := 0; len(e) > 0; i, e = i+1, e.Rest() {
-		*e.Leaf() = *h.Forest.Leaf(i)
+		*e.Leaf() = t[2*i]
 	}
 }

@@ -42,7 +42,7 @@ func TestAddAfreshAgreesWithAdd(t *testing.T) {
 		if got := h.Digests(params, 3)[0]; got != want || records != wantRecords || sizeBytes != wantBytes {
 			t.Fatalf("the keys %x have another digest or other totals", keys)
 		}
-		if h.GiveAllLeaves(other); !bytes.Equal(other, e) || records > 0 && h.LeafSum() != wantSum {
+		if other.TakeLeaves(h.Forest.Tree(0)); !bytes.Equal(other, e) || records > 0 && LeafSum(h.Forest.Tree(0)) != wantSum {
 			t.Fatalf("the keys %x have other leaves", keys)
 		}
 	}

@@ -36,7 +36,7 @@ func (d *listener) Dropped()                                             { d.not
 func (d *listener) BeginCheck()                                          { d.note("checking") }
 func (d *listener) EndCheck(_ *state.Version, records, _ int64)          { d.note("counted ", records) }
 func (d *listener) KeepRepaired(_ *state.Version, i int, _ rows.Entries) { d.note("repaired ", i) }
-func (d *listener) KeepChecked(_ *gather.Hasher, _ *state.Version, i int, _ rows.Entries) {
+func (d *listener) KeepChecked(_ page.Tree, _ *state.Version, i int, _ rows.Entries) {
 	d.note("checked ", i)
 }
 

@@ -122,7 +122,7 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 		}
 		r.known[uint32(i)] = after
 		r.replaced.Add(before.Records, before.Bytes)
-		cache.KeepChecked(h, v, i, e)
+		cache.KeepChecked(h.Forest.Tree(0), v, i, e)
 		return failure == nil
 	})
 	if r.changes, err = right, errors.Join(err, failure); err != nil {

@@ -55,6 +55,9 @@ func (s *Disk) verify(v *Version) (state.Totals, error) {
 	return found, err
 }
 
+// Pages are hashed together until they make hashedBytes, unless some are large. One alone leaves the kernels' lanes empty in the top levels of its tree.
+const hashedBytes = 96 << 10
+
 // verifyPages does so for the pages at(0) to at(count-1), which ascend.
 func (s *Disk) verifyPages(v *Version, count int, at func(k int) int) (found state.Totals, headBytes int64, err error) {
 	b, h, g := s.cache(v.Shard()), gather.NewHasher(), s.source.Gather(v)
@@ -62,17 +65,28 @@ func (s *Disk) verifyPages(v *Version, count int, at func(k int) int) (found sta
 	defer g.Release()
 	g.Yield()
 	var failure error
+	var ends []int // of the pages in h.Spare
+	sizes := s.source.Sizes(v.Shard())
+	h.Spare = h.Spare[:0]
 	err = g.EachAs(g.Stretches, count, at, rows.Heads, func(k int, items []rows.Item) bool {
-		i := at(k)
-		h.Spare = g.Page(h.Spare[:0], i, items)
-		t, ok := h.MatchesAfresh(&s.params, v, i, h.Spare)
-		if !ok {
-			failure = gather.BadPage(v, i)
-			return false
+		i, start := at(k), len(h.Spare)
+		h.Spare = g.Page(h.Spare, i, items)
+		found.Add(h.AddAfresh(v.Dir().Slot(i), v.Dir().Fence(i), v.Dir().Fence(i+1), h.Spare[start:]))
+		if ends = append(ends, len(h.Spare)); len(h.Spare) < hashedBytes && k+1 < count && sizes.LargestBytes() == 0 {
+			return true
 		}
-		b.KeepChecked(h, v, i, h.Spare)
-		found.Add(t.Records, t.Bytes)
-		headBytes += int64(len(h.Spare))
+		start = 0
+		for n, digest := range h.Digests(&s.params, v.Shard()) {
+			i := at(k + 1 - len(ends) + n)
+			if digest != v.Values().Get(v.Dir().Slot(i)) {
+				failure = gather.BadPage(v, i)
+				return false
+			}
+			b.KeepChecked(h.Forest.Tree(n), v, i, h.Spare[start:ends[n]])
+			start = ends[n]
+		}
+		h.Reset()
+		headBytes, h.Spare, ends = headBytes+int64(start), h.Spare[:0], ends[:0]
 		return true
 	})
 	return found, headBytes, g.Explain(errors.Join(err, failure))

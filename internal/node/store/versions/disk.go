@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/store/budget"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
@@ -51,8 +52,8 @@ type Cache interface {
 	// BeginCheck comes before a Load. EndCheck follows that, or the last CheckSome.
 	BeginCheck()
 	EndCheck(v *Version, records, headBytes int64)
-	// KeepChecked is lent page i of v, which h has just hashed afresh.
-	KeepChecked(h *gather.Hasher, v *Version, i int, e rows.Entries)
+	// KeepChecked is lent page i of v, with the tree that has just been made of it afresh.
+	KeepChecked(tree page.Tree, v *Version, i int, e rows.Entries)
 	// KeepRepaired is lent page i of v, which a repair has stored.
 	KeepRepaired(v *Version, i int, e rows.Entries)
 }

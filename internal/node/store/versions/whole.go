@@ -70,7 +70,7 @@ func (r *Rebuild) checkPages(h *gather.Hasher, pages []uint32, records [][]Chang
 		if !ok {
 			return nil, r.mismatch(i)
 		}
-		h.GiveAllLeaves(all[k])
+		all[k].TakeLeaves(h.Forest.Tree(0))
 		r.totals = append(r.totals, t)
 	}
 	return all, nil
