@@ -64,9 +64,7 @@ func (h recoveryHost) Delivering(c *recovery.Copy, since time.Duration, epoch ui
 	return h.n.links.Delivering(c.State(), since, epoch)
 }
 
-func (h recoveryHost) ProvenElsewhere(c *recovery.Copy) bool {
-	return h.n.peers.Provers(h.shard(c)) > 0
-}
+func (h recoveryHost) Provers(c *recovery.Copy) int { return h.n.peers.Provers(h.shard(c)) }
 
 func (h recoveryHost) MayRepair(c *recovery.Copy) bool {
 	return !h.n.upkeep.Dropping() && !h.n.room.Stuck() && (c.Oversized() || !h.n.room.Declines(h.shard(c)))
@@ -147,6 +145,8 @@ func (h loadHost) Paced() bool                      { return h.n.heat.Held() }
 func (h loadHost) KeepsTerms(s *shards.Shard) bool  { return h.n.terms.Keeps(s) }
 func (h loadHost) LacksTerms(s *shards.Shard) bool  { return h.n.terms.Lacks(s) }
 func (h loadHost) StartedAt() (time.Duration, bool) { return h.n.recovery.StartedAt() }
+func (h loadHost) Rushing() bool                    { return h.n.recovery.Rushing() }
+func (h loadHost) Offered() uint64                  { return h.n.intake.Offered() }
 func (h loadHost) Behind() bool                     { return h.n.delay.Behind() }
 func (h loadHost) SlowDisk() bool                   { return h.n.log.Slow() }
 func (h loadHost) BusyPercent() uint8 {

@@ -58,6 +58,7 @@ func (n *Node) review() {
 	n.links.Review()
 	n.aids.Review()
 	n.config.Gate.Press(n.allowance.Pressed(n.env.Now()) || n.delay.Behind())
+	n.config.Gate.Rush(n.recovery.Rushing())
 	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2
 	n.memory.Review(n.room.Review(), n.allowance)
 	n.appeals.Review()
@@ -92,6 +93,7 @@ func (n *Node) review() {
 			n.complaints.Complain(s)
 		}
 	}
+	n.recovery.Strain(status.Primaries > 0 && (n.config.Gate.Pressed() || n.config.Gate.Holding()))
 	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.queue.Delay()
 	status.Delay = n.delay.Usual()
 	status.ReadsFailingFor, status.FoldersAside = n.disk.FailingFor(), n.disk.FoldersAside()

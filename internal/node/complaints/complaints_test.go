@@ -22,6 +22,8 @@ func (r *rig) FailedIn(*shards.Shard) (_, _ bool) { return r.ignored, false }
 func (*rig) Bypassed(*shards.Shard) (bool, bool)  { return false, false }
 func (r *rig) LacksTerms(*shards.Shard) bool      { return false }
 func (r *rig) StartedAt() (time.Duration, bool)   { return 0, false }
+func (r *rig) Rushing() bool                      { return false }
+func (r *rig) Offered() uint64                    { return 0 }
 func (r *rig) BusyPercent() uint8                 { return 0 }
 
 func TestR8ABackupSaysWhatItSeesOfItsPrimaryAndOfItself(t *testing.T) {

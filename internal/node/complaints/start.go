@@ -14,16 +14,27 @@ const (
 	startLives = 2
 	// It leads no further shard ahead of its check once batches take so much of its time.
 	mostBusyPercent = 10
+	// It leads none until its rush is over if it is offered loadedWrites a second for each core, which is about as much.
+	loadedWrites = 250
 )
 
 // Start says how far a node is with its start.
 type Start interface {
-	// StartedAt returns when the node last loaded a shard, or checked one that it is to lead, if it ever has.
+	// StartedAt returns when the node last loaded a shard, or checked one in a rush or to lead it, if it ever has.
 	StartedAt() (at time.Duration, ever bool)
 	// LacksTerms reports whether the node is about to make the terms of s from nothing, and that takes long.
 	LacksTerms(s *shards.Shard) bool
 	// BusyPercent returns for how much of the last epoch it computed batches.
 	BusyPercent() uint8
+	// Rushing reports whether it is still checking shards that lack two provers.
+	Rushing() bool
+	// Offered returns how many writes it has taken or refused.
+	Offered() uint64
+}
+
+// loaded goes by what is offered, since a node that leads nothing is not busy.
+func (o *Observer) loaded() bool {
+	return float64(o.start.Offered()) > loadedWrites*float64(o.env.Cores())*max(o.env.Now(), time.Second).Seconds()
 }
 
 // givesWay reports whether this node has only just got s, and is not to lead it yet.
@@ -35,7 +46,7 @@ func (o *Observer) givesWay(s *shards.Shard) bool {
 	case p == nil:
 		// Its first batches would wait for the terms until they were too old. And a node that took the writes
 		// of all its shards at once could have no time left to check them, and so would serve no reads.
-		return starts && s.Unchecked() && (o.start.LacksTerms(s) || o.start.BusyPercent() > mostBusyPercent)
+		return starts && (s.Unchecked() && (o.start.LacksTerms(s) || o.start.BusyPercent() > mostBusyPercent) || o.start.Rushing() && o.loaded())
 	case p.Pulse.Boot == 0: // It may be as slow again as this node has been, or dead.
 		return starts && now < 2*s.OpenedAt()
 	case o.peers.Able(preferred, s.Shard()): // It cannot offer to lead until a pulse has told it of its quorum.

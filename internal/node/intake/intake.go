@@ -111,6 +111,9 @@ func NewAllowance(interval time.Duration, cores int, batches *memory.Claim) *pac
 // Taken returns how many keys have been written to the shards that this node leads, since it started.
 func (in *Intake) Taken() uint64 { return in.taken }
 
+// Offered returns how many writes it has taken or refused, since it started.
+func (in *Intake) Offered() uint64 { return in.taken + in.refused }
+
 // Answered returns how many writes it has acknowledged, and how many it has refused before they reached a batch.
 func (in *Intake) Answered() (sealed, refused uint64) { return in.sealed, in.refused }
 

@@ -29,6 +29,10 @@ const (
 	checkPages = 256
 	// reorderWait is how long the order of the checks stands.
 	reorderWait = 250 * time.Millisecond
+	// No rush lasts beyond rushTime after the start. Checks that take longer may be waiting for the disk, and writes should not.
+	rushTime = 30 * time.Second
+	// A strained node begins one spare piece for each core in strainedGap, which is about 2% of them.
+	strainedGap = 250 * time.Millisecond
 )
 
 // A check is the way through the pages of one unchecked copy.
@@ -43,7 +47,25 @@ type checkWork struct {
 	due       []*check // in the order of their turns
 	reorderAt time.Duration
 	running   int
+	// rushed says that, at some time since the first notice, no check has been Vital.
+	rushed bool
+	// While the node is strained, spare pieces wait until spareAt. resting says that one does.
+	strained, resting bool
+	spareAt           time.Duration
 }
+
+// underWay reports whether some check runs, or only waits for its time.
+func (w *checkWork) underWay() bool { return w.running > 0 || w.resting }
+
+// Strain tells whether the node keeps its own writers or readers waiting. Spare checks then leave them nearly all of the cores.
+func (m *Manager) Strain(strained bool) { m.checks.strained = strained }
+
+// Rushing reports whether the node has just started beside its peers, and is checking shards that have yet to get two provers.
+// That takes a few seconds of the cores. With only what a load leaves of them it takes a minute, and all is late meanwhile.
+// See journal/rushed-start.md.
+func (m *Manager) Rushing() bool { return m.mayRush() && (len(m.checks.due) > 0 || m.Loading()) }
+
+func (m *Manager) mayRush() bool { return !m.checks.rushed && m.env.Now() < rushTime }
 
 // Unchecked reports whether c is on its way from the store to its first proof.
 func (c *Copy) Unchecked() bool { return c.Active() && c.trust == unchecked || c.starting() }
@@ -56,7 +78,7 @@ func (m *Manager) setTrust(c *Copy, t trust) {
 	}
 }
 
-// The turns of checks. Those below turnSpare keep readers waiting.
+// The turns of checks. Those below turnSpare are Vital.
 const (
 	turnHot = iota
 	// Readers ask the primary first, and only it has the terms that make proofs cheap.
@@ -64,7 +86,9 @@ const (
 	// A copy has this turn and that of its seat. When all nodes start together, a shard's members then begin with
 	// different thirds of their work, and each shard has one prover after the first.
 	turnSeated
-	turnSpare = 1 << 16
+	// With a second prover, reads and primaries can leave a slow one, and the backup that attests may always use aids.
+	turnSecond = 1 << 8
+	turnSpare  = 1 << 16
 )
 
 func (m *Manager) turnOf(c *Copy) int {
@@ -77,11 +101,15 @@ func (m *Manager) turnOf(c *Copy) int {
 		return turnHot
 	case state.Primary == m.config.Self:
 		return turnLed
-	case m.host.ProvenElsewhere(c):
-		// A shard that is handed back brings its readers and its terms, which would slow the other checks.
-		return turnSpare + len(state.Members) - 1 - seat
 	}
-	return turnSeated + seat
+	switch provers := m.host.Provers(c); {
+	case provers == 0:
+		return turnSeated + seat
+	case provers == 1 && m.mayRush():
+		return turnSecond + seat
+	}
+	// A shard that is handed back brings its readers and its terms, which would slow the other checks.
+	return turnSpare + len(state.Members) - 1 - seat
 }
 
 // mayCheck allows a check before any notice has come, since the pages are only compared with their own list.
@@ -89,6 +117,8 @@ func (m *Manager) turnOf(c *Copy) int {
 func (m *Manager) mayCheck(c *Copy) bool {
 	return c.Base() != nil && (c.listed || !m.informed) && (c.Linked() || !c.Follows() || m.ahead(c)) && m.env.Now() >= c.retryAt
 }
+
+func (m *Manager) isVital(k *check) bool { return k.turn < turnSpare && m.mayCheck(k.copy) }
 
 // startChecks returns the next pieces of the checks whose turn it is. One reads while another hashes.
 func (m *Manager) startChecks() (jobs []Job) {
@@ -101,12 +131,21 @@ func (m *Manager) startChecks() (jobs []Job) {
 			k.turn = m.turnOf(k.copy)
 		}
 		slices.SortStableFunc(w.due, func(a, b *check) int { return a.turn - b.turn })
-		w.reorderAt = now + reorderWait
+		w.reorderAt, w.rushed = now+reorderWait, w.rushed || m.informed && !slices.ContainsFunc(w.due, m.isVital)
 	}
+	w.resting = false
 	for i := 0; i < len(w.due) && w.running <= m.env.Cores(); i++ {
-		if k := w.due[i]; !k.running && m.mayCheck(k.copy) {
-			jobs = append(jobs, m.checkPiece(k)...)
+		k := w.due[i]
+		if k.running || !m.mayCheck(k.copy) {
+			continue
 		}
+		if k.turn >= turnSpare && w.strained {
+			if w.resting = now < w.spareAt; w.resting {
+				break
+			}
+			w.spareAt = now + strainedGap/time.Duration(m.env.Cores())
+		}
+		jobs = append(jobs, m.checkPiece(k)...)
 	}
 	return jobs
 }
@@ -125,7 +164,7 @@ func (m *Manager) checkPiece(k *check) []Job {
 	m.checks.running++
 	return job(class, func() { next, err = m.checkSome(v, from, checkPages) }, func() []Job {
 		k.running = false
-		if m.checks.running--; k.turn <= turnSeated {
+		if m.checks.running--; k.turn <= turnSeated || m.Rushing() {
 			m.startedAt = m.env.Now()
 		}
 		switch {

@@ -1,8 +1,9 @@
 package recovery
 
 import (
-	"slices"
+	"reflect"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -10,42 +11,103 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-func TestTheOrderOfTheChecks(t *testing.T) {
-	f := newFake(t)
-	f.proven = []uint32{2, 5, 6}
+// A checkRun is what became of the checks of some shards, numbered from 1.
+type checkRun struct {
+	order   []uint32
+	vital   int // so many of the first were
+	rushing int // and so many began in a rush
+}
+
+func (f *fake) addUnchecked(states ...wire.ShardState) map[*store.Version]uint32 {
 	shardOf := map[*store.Version]uint32{}
-	for i, state := range []wire.ShardState{
-		{Members: []wire.Peer{2, 3, 4}},
-		{Members: []wire.Peer{self, 2, 3}},
-		{Members: []wire.Peer{2, 3, self}},
-		{Members: []wire.Peer{2, self, 3}},
-		{Members: []wire.Peer{2, 3, self}, Primary: self},
-		{Members: []wire.Peer{2, 3, self}},
-	} {
+	for i, state := range states {
 		c, v := f.Add(replica.New(replicaHost{}, self, 1, uint32(i+1))), new(store.Version)
 		state.Shard, shardOf[v] = c.Shard(), c.Shard()
 		c.SetState(&state, 1)
 		f.setTrust(c, unchecked)
 		f.setBase(c, &replica.Batch{Computed: replica.Computed{Version: v}}, replica.IDs{})
 	}
-	var order []uint32
-	var classes []machine.Class
+	return shardOf
+}
+
+func (f *fake) runChecks(states ...wire.ShardState) (run checkRun) {
+	shardOf := f.addUnchecked(states...)
+	f.informed = true
+	for _, c := range f.copies {
+		c.List()
+	}
 	f.checkSome = func(v *store.Version, _ []byte, _ int) ([]byte, error) {
-		order = append(order, shardOf[v])
+		run.order = append(run.order, shardOf[v])
 		return nil, nil
 	}
-	for jobs := f.Start(); len(jobs) > 0; {
+	for jobs := f.Start(); len(jobs) > 0; jobs = append(jobs[1:], jobs[0].Done()...) {
 		if len(jobs) > f.Cores()+1 {
-			t.Fatalf("%d checks run at once", len(jobs))
+			f.t.Fatalf("%d checks run at once", len(jobs))
 		}
-		jobs[0].Work()
-		classes, jobs = append(classes, jobs[0].Class), append(jobs[1:], jobs[0].Done()...)
+		if jobs[0].Work(); jobs[0].Class == machine.Vital {
+			run.vital = len(run.order)
+		}
+		if f.Rushing() {
+			run.rushing = len(run.order)
+		}
+		f.now += time.Second
 	}
-	if want := []uint32{5, 4, 3, 6, 2, 1}; !slices.Equal(order, want) {
-		t.Errorf("got the order %v, want %v", order, want)
+	return run
+}
+
+func TestTheOrderOfTheChecks(t *testing.T) {
+	for name, test := range map[string]struct {
+		now     time.Duration
+		provers map[uint32]int
+		want    checkRun
+	}{
+		"beside starting peers": {time.Second, map[uint32]int{2: 1, 5: 1, 6: 2}, checkRun{[]uint32{5, 4, 3, 2, 6, 1}, 4, 4}},
+		"when a rush is over":   {rushTime, map[uint32]int{2: 1, 5: 1, 6: 1}, checkRun{[]uint32{5, 4, 3, 6, 2, 1}, 3, 0}},
+		"after a lone restart":  {time.Second, map[uint32]int{2: 2, 3: 2, 4: 2, 5: 2, 6: 2}, checkRun{[]uint32{5, 3, 6, 4, 2, 1}, 1, 1}},
+	} {
+		f := newFake(t)
+		f.now, f.provers = test.now, test.provers
+		got := f.runChecks(
+			wire.ShardState{Members: []wire.Peer{2, 3, 4}},
+			wire.ShardState{Members: []wire.Peer{self, 2, 3}},
+			wire.ShardState{Members: []wire.Peer{2, 3, self}},
+			wire.ShardState{Members: []wire.Peer{2, self, 3}},
+			wire.ShardState{Members: []wire.Peer{2, 3, self}, Primary: self},
+			wire.ShardState{Members: []wire.Peer{2, 3, self}},
+		)
+		if !reflect.DeepEqual(got, test.want) || f.Rushing() {
+			t.Errorf("%s: got %+v, want %+v; rushing at the end: %v", name, got, test.want, f.Rushing())
+		}
 	}
-	if want := []machine.Class{machine.Vital, machine.Vital, machine.Vital, machine.Upkeep, machine.Upkeep, machine.Upkeep}; !slices.Equal(classes, want) {
-		t.Errorf("got the classes %v, want %v", classes, want)
+}
+
+// It leaves the shards to their preferred members for some time from then. A slow node that had been
+// relieved of its primaries would otherwise be the first to lose patience, and would get all that it holds.
+func TestANodeThatLeadsNothingIsStartingForAsLongAsItsPeers(t *testing.T) {
+	f := newFake(t)
+	backup := wire.ShardState{Members: []wire.Peer{2, self, 3}, Primary: 2}
+	f.runChecks(backup, backup, backup)
+	if at, _ := f.StartedAt(); at != f.now {
+		t.Errorf("its start ended at %v, and its checks at %v", at, f.now)
+	}
+}
+
+func TestAStrainedNodeSpacesItsSpareChecksButEndsThem(t *testing.T) {
+	f := newFake(t)
+	f.provers = map[uint32]int{1: 2, 2: 2, 3: 2}
+	f.Strain(true)
+	backup := wire.ShardState{Members: []wire.Peer{2, self, 3}, Primary: 2}
+	f.addUnchecked(backup, backup, backup)
+	f.checkSome = func(*store.Version, []byte, int) ([]byte, error) { return nil, nil }
+	for left := 2; left >= 0; left-- {
+		jobs := f.Start()
+		if len(jobs) != 1 {
+			t.Fatalf("%d pieces began together", len(jobs))
+		}
+		if jobs[0].Work(); len(jobs[0].Done()) > 0 || f.Starting() != (left > 0) {
+			t.Fatalf("with %d checks left, one began at once, or it is starting: %v", left, f.Starting())
+		}
+		f.now += strainedGap
 	}
 }
 

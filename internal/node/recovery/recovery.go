@@ -41,8 +41,8 @@ type Host interface {
 	Sources(c *Copy) []Source
 	// Delivering reports whether the copy's feeder has, since the given time, sent batches from before an epoch.
 	Delivering(c *Copy, since time.Duration, epoch uint64) bool
-	// ProvenElsewhere reports whether another member is known to serve the shard.
-	ProvenElsewhere(c *Copy) bool
+	// Provers returns how many other members are known to serve the shard.
+	Provers(c *Copy) int
 	// MayRepair reports whether the node has the room for a repair of c.
 	MayRepair(c *Copy) bool
 	// Reserve begins to count the memory that fetching a cut of c takes.

@@ -21,8 +21,8 @@ const self wire.Peer = 1
 
 // A fake is a node with one copy, of shard 0. A call of any method that it lacks panics.
 type fake struct {
-	vital  bool
-	proven []uint32 // the shards that another member serves
+	vital   bool
+	provers map[uint32]int // by shard
 	Host
 	Index
 	*Manager
@@ -61,7 +61,7 @@ func (f *fake) Fail(error)         { f.ended = true }
 func (f *fake) Vital(*Copy) bool                             { return f.vital }
 func (f *fake) Sources(*Copy) []Source                       { return nil }
 func (f *fake) Delivering(*Copy, time.Duration, uint64) bool { return f.delivering }
-func (f *fake) ProvenElsewhere(c *Copy) bool                 { return slices.Contains(f.proven, c.Shard()) }
+func (f *fake) Provers(c *Copy) int                          { return f.provers[c.Shard()] }
 func (f *fake) Opened(*Copy)                                 { f.open = true }
 func (f *fake) MayRepair(*Copy) bool                         { return !f.full }
 func (f *fake) Reserve(*Copy) Reservation                    { return unlimited{} }

@@ -41,7 +41,7 @@ func NewSupply(env machine.Env, table *shards.Table, peers *peers.Set, host Host
 // Keeps reports whether s is computed with its opening terms. Other
 // members are sent them, but the preferred one is about to be handed the shard, unless that waits for its check.
 func (u *Supply) Keeps(s *shards.Shard) bool {
-	return s.Leads() || s.Listed() && s.Preferred() && (s.Serves() || u.peers.Provers(s) == 0) || u.readSteadily(s)
+	return s.Leads() || s.Listed() && s.Preferred() && (s.Serves() || u.peers.Provers(s) == 0 || s.State().Primary == s.State().Members[0]) || u.readSteadily(s)
 }
 
 // readSteadily reports whether a backup serves so many of a shard's reads, as it does of a hot one or in another site than

@@ -16,6 +16,8 @@ const (
 	batchShare, vitalShare = 0.6, 0.3
 	// In a pressed process they keep pressedShare beside a Batch job. With more, it would seal under nine tenths of its peak.
 	pressedShare = 0.5
+	// In a rush they keep rushShare beside any job. Most would be refused anyway, and are better kept away until it is over.
+	rushShare = 0.08
 	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
 	leastLowShare = 0.15
 	// The process is taken to get at least leastGot of its cores. While it is pressed, its reads and jobs are taken to get leastCounted.
@@ -45,7 +47,7 @@ type Gate struct {
 	// These say that jobs are behind, that reads are past their lesser share too, and that they have spent most of their savings.
 	holding, tight, spent atomic.Bool
 	pressed               atomic.Bool // as the Turns are
-	swamped               atomic.Bool
+	swamped, rushing      atomic.Bool
 	all, low              tally
 	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
@@ -161,6 +163,13 @@ func (g *Gate) Press(pressed bool) {
 	}
 }
 
+// Rush tells whether the process is in a start that is to end before it takes its load. See journal/rushed-start.md.
+func (g *Gate) Rush(rushing bool) {
+	if g != nil {
+		g.rushing.Store(rushing)
+	}
+}
+
 // Pressed returns what Press was last told.
 func (g *Gate) Pressed() bool { return g != nil && g.pressed.Load() }
 
@@ -174,7 +183,7 @@ func (g *Gate) Charge(reads int, took time.Duration) {
 // ChargeRequest counts a request that has had a goroutine to itself, and has taken so long by the clock.
 func (g *Gate) ChargeRequest(took time.Duration) {
 	most := requestPrice
-	if g.Pressed() {
+	if g != nil && (g.pressed.Load() || g.rushing.Load()) {
 		most = pressedPrice
 	}
 	g.Charge(1, min(took, most))
@@ -300,6 +309,9 @@ func (g *Gate) look(now time.Duration) {
 	wanted, vital := s.turns.Wanted(), min(len(s.turns.running[machine.Vital]), s.cores)
 	free := got * float64(s.cores-wanted) / float64(s.cores)
 	share := divided * (vitalShare*float64(vital) + beside*float64(wanted-vital)) / float64(s.cores)
+	if g.rushing.Load() {
+		share = divided * rushShare * float64(wanted) / float64(s.cores)
+	}
 	g.kept.settle(&g.all, now-g.paidAt, free+share)
 	g.lesser.settle(&g.all, now-g.paidAt, free+share/2)
 	g.lowest.settle(&g.low, now-g.paidAt, divided*leastLowShare)

@@ -26,13 +26,16 @@ type flood struct {
 
 // run returns the cores' worth of reads that were charged once the jobs were behind, the refusals and the longest wait of a read that
 // was served after the first second.
-func (f flood) run(t *testing.T) (cores float64, refused int64, longest time.Duration) {
+func (f flood) run(t *testing.T, prepare ...func(*Gate)) (cores float64, refused int64, longest time.Duration) {
 	const slack, length = 250 * time.Millisecond, 10 * time.Second
 	synctest.Test(t, func(*testing.T) {
 		var charged, refusals atomic.Int64
 		var mu sync.Mutex
 		s := New(f.cores, slack)
 		s.processCPU, s.gate.got.cpu = func() time.Duration { return scale(s.now(), f.got) }, 0
+		for _, p := range prepare {
+			p(s.Gate())
+		}
 		for range f.jobs {
 			s.Starve(f.class)
 		}
@@ -89,6 +92,13 @@ func TestReadsKeepTheirShareWhileJobsAreBehind(t *testing.T) {
 		if math.Abs(got-test.want) > test.want/5 || refused > 0 != test.refuses || longest > maxReadWait || longest > 0 && !test.low {
 			t.Errorf("%s: reads had %.2f cores, want %.2f; %d were refused, and one waited for %v", name, got, test.want, refused, longest)
 		}
+	}
+}
+
+func TestReadsLeaveNearlyAllOfTheCoreToARush(t *testing.T) {
+	got, refused, _ := flood{cores: 1, jobs: 1, readers: 40, got: 1, class: machine.Vital, cost: time.Millisecond}.run(t, func(g *Gate) { g.Rush(true) })
+	if math.Abs(got-rushShare) > rushShare/4 || refused == 0 {
+		t.Errorf("reads had %.2f cores, and %d were refused", got, refused)
 	}
 }
 

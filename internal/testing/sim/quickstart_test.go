@@ -166,6 +166,38 @@ func TestAfterAPowerCutAShardWaitsForItsPreferredMember(t *testing.T) {
 	}
 }
 
+// Checks that get only what a load leaves take several times as long, and its writes are late until they have ended.
+func TestAfterAPowerCutALoadedNodeLeadsOnlyWhenItsRushIsOver(t *testing.T) {
+	const checkTime = 4 * time.Second
+	for offered, waits := range map[int]bool{10: false, 2000: true} {
+		t.Run(fmt.Sprint(offered), func(t *testing.T) {
+			l := oneShard
+			l.nodes = 5
+			c := oneCoreNodes(t, l)
+			c.put(keyName(1))
+			generation, first := c.shard().Generation, c.nodes[0]
+			for _, p := range c.nodes[:3] {
+				p.stop()
+			}
+			first.CheckTime = checkTime
+			first.resume()
+			c.Run(checkTime / 8)
+			for range offered {
+				c.submit(first.ID, c.randomWrite())
+			}
+			c.Run(checkTime / 8)
+			c.nodes[1].resume()
+			c.nodes[2].resume()
+			c.await("a grant", func() bool { return c.shard().Generation > generation })
+			if checked := len(first.ready()) > 0; checked != waits || c.shard().Primary != first.ID {
+				t.Errorf("%v got the grant, and the preferred member had checked its copy: %v", c.shard().Primary, checked)
+			}
+			c.put(keyName(2))
+			c.finish()
+		})
+	}
+}
+
 func TestAShardIsHandedBackOnlyAfterItsCheck(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.startWriting(c.interval / 4)
