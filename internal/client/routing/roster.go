@@ -61,6 +61,7 @@ type roster struct {
 	jammed bool
 	// fences cut the keys for the caches. If they are nil, the sample does.
 	fences fences
+	suited suitability
 	// warmAt is when the caches that serve will have fetched their pages.
 	warmAt int64
 	// former, until then, is the last roster from before the shard split, or its caches changed.
@@ -244,8 +245,13 @@ func (r *Route) rosterAt(at int64) *roster {
 			*fresh.shares, fresh.lagged = *old.shares, old.lagged
 		}
 		fresh.lagged = fresh.shares.follow(fresh.serving, time.Duration(at), fresh.lagged)
-	} else if f := r.strips.fences.Load(); f != nil && f.suit(r.spreadOf().latest(), len(fresh.serving)) {
-		fresh.fences = *f
+	} else if f := r.strips.fences.Load(); f != nil {
+		if old != nil {
+			fresh.suited = old.suited
+		}
+		if fresh.suited.judge(f, r.spreadOf().latest(), len(fresh.serving)) {
+			fresh.fences = *f
+		}
 	}
 	fresh.follow(old, at)
 	r.roster.Store(fresh)

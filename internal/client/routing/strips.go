@@ -75,6 +75,22 @@ func (f fences) suit(sample [][]byte, n int) bool {
 	return len(f)+1 >= n && most < len(sample) && float64(most) <= mean+chance+max(mean/2, skewShare*float64(len(sample)))
 }
 
+// A suitability is the last verdict of suit, which takes as long as many reads.
+type suitability struct {
+	of      *fences
+	sample  [][]byte
+	holders int
+	suits   bool
+}
+
+// judge returns f.suit(sample, n).
+func (s *suitability) judge(f *fences, sample [][]byte, n int) bool {
+	if s.of != f || s.holders != n || len(sample) == 0 || len(s.sample) != len(sample) || &s.sample[0] != &sample[0] {
+		*s = suitability{f, sample, n, f.suit(sample, n)}
+	}
+	return s.suits
+}
+
 // inherit has the half of a split go on from the floors and the roster of the whole, and by its strips until it has its own.
 func (r *Route) inherit(was *Route) {
 	r.floor.inherit(&was.floor)
