@@ -39,6 +39,8 @@ const (
 	// Its usual readers could not have saved up so many, so it need not outdo the node's writes. That takes watchTime to tell.
 	suddenReads, suddenFactor = 300, 32
 	usualTime, watchTime      = 64 * time.Second, 4 * time.Second
+	// The node must lead coolPerHot shards for each hot one, or all the readers may have surged together.
+	coolPerHot = 3
 )
 
 // Reads is the read path, as far as it is measured from here. See reads.Service.
@@ -240,10 +242,20 @@ func (h *Gauge) measure(taken uint64) {
 	h.reads.KeepHot(h.held && len(h.overrun) > 0)
 }
 
-// isSudden reports whether a shard that the node leads is read far more than it has been.
+// isSudden reports whether a shard that the node leads is read far more than it has been, and most of the others are not.
 func (h *Gauge) isSudden(shard uint32, rate float64) bool {
-	s := h.shards.Get(shard)
-	return s != nil && s.Leads() && h.watched >= watchTime && rate >= max(suddenReads*float64(h.env.Cores()), suddenFactor*h.usual[shard])
+	if s := h.shards.Get(shard); s == nil || !s.Leads() || h.watched < watchTime || rate < max(suddenReads*float64(h.env.Cores()), suddenFactor*h.usual[shard]) {
+		return false
+	}
+	hot, cool := 0, 0
+	for _, s := range h.shards.Routes() {
+		if s.Leads() && h.reads.Hot(s.State().Shard) {
+			hot++
+		} else if s.Leads() {
+			cool++
+		}
+	}
+	return cool >= coolPerHot*hot
 }
 
 func (h *Gauge) noteUsual(counts map[uint32]uint64, elapsed time.Duration) {

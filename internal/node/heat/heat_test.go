@@ -73,10 +73,16 @@ func TestOrdinaryReadsOverrunNoNodeThatHoldsItsSendersBack(t *testing.T) {
 func TestASuddenFloodOverrunsANodeWhateverItsWrites(t *testing.T) {
 	const writesPerSecond, floodPerSecond = 4000, 600
 	perSecond := func(n uint64, d time.Duration) uint64 { return n * uint64(d) / uint64(time.Second) }
-	for usual, want := range map[uint64]bool{0: true, 8: true, 100: false} {
+	for _, c := range []struct {
+		usual uint64
+		cool  uint32 // shards that the node leads too
+		want  bool
+	}{{0, coolPerHot, true}, {8, coolPerHot, true}, {100, coolPerHot, false}, {0, 1, false}} {
 		reads, taken := &hotReads{share: 1, pressed: true}, uint64(0)
 		n, h := newGauge(t, reads)
-		n.Serve(nodetest.State(2, 1))
+		for i := range 1 + c.cool {
+			n.Serve(nodetest.State(2+i, 1))
+		}
 		n.Run()
 		reads.shard = 2
 		pulse := func(readsPerSecond uint64, total time.Duration) {
@@ -86,9 +92,9 @@ func TestASuddenFloodOverrunsANodeWhateverItsWrites(t *testing.T) {
 				h.Pulse(taken)
 			}
 		}
-		pulse(usual, usualTime)
-		if pulse(floodPerSecond, time.Second); h.Overrun() != want {
-			t.Errorf("after %d reads a second, %d overrun the node: %v", usual, floodPerSecond, !want)
+		pulse(c.usual, usualTime)
+		if pulse(floodPerSecond, time.Second); h.Overrun() != c.want {
+			t.Errorf("%+v: %d reads a second overrun the node: %v", c, floodPerSecond, !c.want)
 		}
 	}
 }

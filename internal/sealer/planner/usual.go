@@ -12,7 +12,9 @@ import (
 // A usualLoad is that of the median node, which a few hot shards do not change.
 type usualLoad struct {
 	reads float64 // a second, for each core
-	full  bool
+	// served is the same, without the least that is assumed of full nodes.
+	served float64
+	full   bool
 	// swamped says that readers overrun most nodes.
 	swamped bool
 }
@@ -40,9 +42,9 @@ func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
 		reads[i], full = served[h.ID.Number()]/float64(max(1, h.cores)), full+oneIf(h.taken > fullBusy)
 	}
 	slices.Sort(reads)
-	usual.swamped = 2*overrun > len(reads)
+	usual.served, usual.swamped = reads[(len(reads)-1)/2], 2*overrun > len(reads)
 	// Full nodes hold their readers back, so what they serve may be little, and comes in bursts.
-	if usual.reads, usual.full = reads[(len(reads)-1)/2], 2*full > len(reads); usual.full {
+	if usual.reads, usual.full = usual.served, 2*full > len(reads); usual.full {
 		usual.reads = max(usual.reads, min(floodReads, float64(r.policy.MirrorReads)))
 	}
 	return usual
@@ -51,7 +53,7 @@ func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
 // standsOut reports whether a shard that has no caches is to get some for its heat. A flood gets them at
 // once even on full machines, since its usual readers could not have saved up so many reads.
 func (u usualLoad) standsOut(s *shard, heat health.Heat) bool {
-	sudden := s.usualReads > 0 && heat.OverrunReads >= max(suddenFactor*s.usualReads, floodReads*heat.OverrunCores) && !u.swamped
+	sudden := s.usualReads > 0 && heat.OverrunReads >= max(suddenFactor*s.usualReads, max(floodReads, u.served)*heat.OverrunCores) && !u.swamped
 	return heat.Overrun > 0 && (sudden || !u.explains(heat) && !u.ordinary(s.reads))
 }
 
