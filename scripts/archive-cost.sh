@@ -22,7 +22,7 @@ esac
 shape "$2"
 [ "$2" = dense ] || load_flags+=(--sorted)
 work=$(mktemp -d) clusters=() others=() cells=$(if ((PAIRS)); then seq 0 $((2 * PAIRS - 1)); else echo 1; fi)
-trap 'kill "${clusters[@]}" "${others[@]}"; wait; rm -rf "$work"' EXIT
+trap 'kill "${clusters[@]}"; ((PAIRS)) || kill -9 "${others[@]}"; wait 2>/dev/null; rm -rf "$work"' EXIT
 
 # each FUNCTION runs it for every cluster at once, with cell and port set. The odd cells have an archive.
 each() {
@@ -67,7 +67,7 @@ set_apart() {
 		export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1 AWS_ENDPOINT_URL=http://127.0.0.1:$((PORT + 10))
 		curl -fs --retry 60 --retry-delay 1 --retry-all-errors --aws-sigv4 aws:amz:us-east-1:s3 --user bench:bench \
 			--header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --request PUT "$AWS_ENDPOINT_URL/backups" >/dev/null
-		"$program" set-bucket "$folder" s3://backups/registry >/dev/null
+		"$program" set-bucket "$(dirname "$folder")" s3://backups/registry >/dev/null
 	fi
 	[ -z "${ARCHIVE_CPUS:-}" ] || pinned=(taskset -c "$ARCHIVE_CPUS")
 	"${pinned[@]}" "$program" archive --dir "$folder" --memory "$MEMORY" --cores "$("${pinned[@]}" nproc)" --pprof-port $((PORT + 20)) 2>"$work/archive.log" &
@@ -96,7 +96,7 @@ measure() {
 		profiles+=($!)
 	done
 	for ((second = 0; second < SECONDS_EACH; second++)); do
-		((cell % 2 == 0)) || ages+=("$(metric backup_age_seconds)")
+		((cell % 2 == 0 || second < 8)) || ages+=("$(metric backup_age_seconds)") # It is as of the last report.
 		sleep 1
 	done
 	after=$(all_ticks)

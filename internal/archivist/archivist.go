@@ -79,6 +79,8 @@ type Config struct {
 	LeftBuckets []bucket.Store
 	// VolumeBytes, unless zero, is the least that a volume takes before the next is begun.
 	VolumeBytes int64
+	// WeighedBytes, unless zero, is the size from which that also waits until most of its rows are dead.
+	WeighedBytes int64
 
 	MemoryBytes  int64
 	Cores, Files int
@@ -165,7 +167,7 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	const smallCacheBytes = 2 << 20
 	part := cfg.MemoryBytes / 16
-	cfg.VolumeBytes = cmp.Or(cfg.VolumeBytes, defaultVolumeBytes)
+	cfg.VolumeBytes, cfg.WeighedBytes = cmp.Or(cfg.VolumeBytes, defaultVolumeBytes), cmp.Or(cfg.WeighedBytes, defaultVolumeBytes)
 	a := &Archive{
 		cfg: cfg, params: key.Params(), checker: cfg.Keys.Checker(), urge: make(chan struct{}, 1), reread: make(chan struct{}, 1),
 		finding: line.New(cfg.Cores), answering: make(chan struct{}, cfg.Cores),

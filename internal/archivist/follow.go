@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 	retryAfterTimes = 4
 	// restAfterWeighing keeps a budget that is too small from having the records read all the time.
 	restAfterWeighing = 20
+	// A growing volume is weighed again after it has grown by one part in weighEvery.
+	weighEvery = 4
 )
 
 type follower struct {
@@ -214,10 +217,12 @@ func (f *follower) endureUntold(ctx context.Context, err error) {
 }
 
 // outgrown reports whether a volume has had its share of the retention, of the disk budget, or of bytes, or has purged epochs.
-func (a *Archive) outgrown(v *volume.Writer) bool {
-	r, leastBytes := a.directory.Load().Retention, a.cfg.VolumeBytes
+func (a *Archive) outgrown(v *volume.Writer) bool { return a.outgrownAt(v, a.cfg.VolumeBytes) }
+
+func (a *Archive) outgrownAt(v *volume.Writer, leastBytes int64) bool {
+	r := a.directory.Load().Retention
 	if r.DiskBytes > 0 {
-		leastBytes = min(leastBytes, r.DiskBytes/4)
+		leastBytes = min(a.cfg.VolumeBytes, r.DiskBytes/4)
 	}
 	return a.holdsPurged(v.Volume) && v.Next() > a.purgedBefore.Load() || v.Outgrown(leastBytes, max(minVolumeEpochs, uint64(r.For/a.cfg.Settings.EpochInterval/2)))
 }
@@ -257,10 +262,15 @@ func (f *follower) rollOver(ctx context.Context) {
 	if f.successor != nil || f.puller.epoch < f.next.Load() {
 		return
 	}
+	// A volume that has only grown large is weighed first. While most of its rows are live, a copy would just double them.
 	v, outgrown := f.puller.writer.Volume, f.outgrown(f.puller.writer)
-	if !outgrown && !f.mayHaveShrunk(v) {
+	if v.WrittenBytes() >= f.cfg.WeighedBytes {
+		outgrown = f.outgrownAt(f.puller.writer, math.MaxInt64)
+	}
+	if !outgrown && !f.mayHaveShrunk(v) && !f.outgrownAt(f.puller.writer, max(f.cfg.VolumeBytes, f.puller.weighAtBytes)) {
 		return
 	}
+	f.puller.weighAtBytes = v.WrittenBytes() + v.WrittenBytes()/weighEvery
 	next, done := f.newPuller(f.puller.epoch-1), make(chan *puller, 1)
 	ctx, f.stopSuccessor = context.WithCancel(ctx)
 	f.successor = done

@@ -395,3 +395,30 @@ func TestAnEpochTakesOneRequestOfEachNode(t *testing.T) {
 		t.Errorf("got %v for %d epochs of %d shards on %d nodes", asked, epochs, len(w.shards()), len(w.Nodes))
 	}
 }
+
+func TestAVolumeWhoseRowsAreLiveIsNotCopied(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{})
+	m := w.join(wire.KeyRange{})
+	m.volumeBytes, m.weighedBytes = 50_000, 50_000
+	m.start()
+	write := func(first int) {
+		var writes []wire.Write
+		for n := first; n < first+4; n++ {
+			writes = append(writes, wire.Write{Key: fmt.Appendf(nil, "%c%d", "ahou"[n%4], n), Value: fmt.Appendf(nil, "%05000d", w.random.Uint64())})
+		}
+		w.seal(writes...)
+		w.eventually("it has the epoch", func() bool { return m.end() > w.epoch() })
+	}
+	for n := range 20 {
+		write(4 * n)
+	}
+	m.keeps(0, w.epoch())
+	if volumes := m.Stats().Volumes; volumes != 1 {
+		t.Errorf("inserts alone have led to %d volumes", volumes)
+	}
+	w.eventually("overwrites have led to another", func() bool {
+		write(0)
+		return m.Stats().Volumes > 1
+	})
+}

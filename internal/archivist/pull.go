@@ -51,6 +51,8 @@ type puller struct {
 	late func(lo, hi []byte) bool
 	// firstTry is when the epoch's shards were first asked for, and thisTry when they last were.
 	firstTry, thisTry time.Time
+	// weighAtBytes is the size of its volume at which the follower next compares that with the live records.
+	weighAtBytes int64
 	// lacked has the changes that the last epoch was added without.
 	lacked []*change
 }

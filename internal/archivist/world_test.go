@@ -63,18 +63,19 @@ type world struct {
 // A member is one archive, which may be stopped.
 type member struct {
 	*Archive
-	world       *world
-	id          wire.Peer
-	fs          vfs.FS
-	dir         string
-	bucket      bucket.Store
-	leftBuckets []bucket.Store
-	volumeBytes int64
-	memoryBytes int64
-	lost        []wire.Peer
-	located     sync.Map // the peers whose addresses it has learned since its start
-	serving     sync.RWMutex
-	stop        func()
+	world        *world
+	id           wire.Peer
+	fs           vfs.FS
+	dir          string
+	bucket       bucket.Store
+	leftBuckets  []bucket.Store
+	volumeBytes  int64
+	weighedBytes int64
+	memoryBytes  int64
+	lost         []wire.Peer
+	located      sync.Map // the peers whose addresses it has learned since its start
+	serving      sync.RWMutex
+	stop         func()
 	// reports, unless nil, is shown each report before the sealer is.
 	reports func(*wire.ArchiveReport)
 }
@@ -218,7 +219,7 @@ func (m *member) openUnleased() *member {
 	}
 	m.located.Clear()
 	a, err := Open(Config{
-		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: disk, Dir: m.dir, ObjectsDir: m.objectsDir(), Bucket: m.bucket, VolumeBytes: m.volumeBytes,
+		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: disk, Dir: m.dir, ObjectsDir: m.objectsDir(), Bucket: m.bucket, VolumeBytes: m.volumeBytes, WeighedBytes: m.weighedBytes,
 		LeftBuckets: m.leftBuckets, MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: logLevel})),
 		Call: func(to wire.Peer, request wire.Message) (wire.Message, error) {
 			_, asksStatement := request.(*wire.StatementRequest)

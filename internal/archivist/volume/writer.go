@@ -132,6 +132,9 @@ func (v *Volume) Outgrown(leastBytes int64, mostEpochs uint64) bool {
 	return s.Bytes >= max(leastBytes, baseTimes*s.BaseBytes) || s.End-v.first >= min(mostEpochs, maxEpochs)
 }
 
+// WrittenBytes returns the size that Outgrown goes by.
+func (v *Volume) WrittenBytes() int64 { return v.summary.Load().Bytes }
+
 // HasShrunk reports whether v would be Outgrown if its first copy had been of the records that an epoch has.
 // It reads at most one part in baseTimes of v's values.
 func (v *Volume) HasShrunk(ctx context.Context, epoch uint64) (bool, error) {
