@@ -19,26 +19,27 @@ const (
 	// A node counts as full for fullMemory after it has refused a read for its load.
 	fullMemory = time.Second
 
-	// A client is swamped once the reads that wait have grown by one in pileShare of those that began, in each of pileSteps in a row,
-	// and are as many as begin in those steps, or largePile.
-	pileStep, pileSteps, pileShare, largePile = 200 * time.Millisecond, 3, 20, 4096
-	// It stays so while it fails one in pileShare, but for no more than swampMemory after a node's last refusal.
+	// A client is swamped once the reads that wait have outgrown their last height by one in pileShare of those that began,
+	// in each of pileSteps in a row, and are as many as begin in those steps, or largePile.
+	pileStep, pileSteps, pileShare, largePile = 200 * time.Millisecond, 3, 100, 4096
+	// It stays so until no node has refused a read for swampMemory.
 	swampMemory = 5 * time.Second
-	// Meanwhile no read joins others that have waited for swampedWait.
-	swampedWait = 5 * time.Millisecond
+	// Meanwhile no read joins others that have waited for swampedWait at such a node. The client also adds swampedPause to each pause,
+	// for which the node saves up its share. Other clients thus seldom find that spent.
+	swampedWait, swampedPause = 8 * time.Millisecond, 50 * time.Millisecond
 )
 
 // A Swamp tells whether a client's callers keep starting more reads than the nodes have time for. It is safe for concurrent use.
 // The zero value is ready, and a nil one is never swamped.
 type Swamp struct {
 	refusedAt, until atomic.Int64
-	shed             atomic.Int64 // in this step
 
-	mu          sync.Mutex
-	stepAt      time.Duration
-	begun       int
-	least, last int // the fewest reads that a new one has found, in this step and the one before
-	piling      int // steps in a row
+	mu     sync.Mutex
+	stepAt time.Duration
+	begun  int
+	least  int // the fewest reads that a new one has found in this step
+	height int // the most of that in earlier steps, since it last fell to half
+	piling int // steps in a row
 }
 
 // Begin notes a read that finds so many others under way or waiting.
@@ -50,19 +51,26 @@ func (s *Swamp) Begin(others int, at time.Duration) {
 	defer s.mu.Unlock()
 	if at-s.stepAt >= pileStep {
 		s.endStep(at)
-		s.stepAt, s.begun, s.last, s.least = at, 0, s.least, others
+		s.stepAt, s.begun, s.least = at, 0, others
 	}
 	s.begun, s.least = s.begun+1, min(s.least, others)
 }
 
 func (s *Swamp) endStep(at time.Duration) {
-	refusedAt, shed := s.refusedAt.Load(), int(s.shed.Swap(0))
-	if s.piling++; !within(refusedAt, fullMemory, at) || (s.least-s.last)*pileShare < s.begun {
+	if s.piling++; !within(s.refusedAt.Load(), fullMemory, at) || (s.least-s.height)*pileShare < s.begun {
 		s.piling = 0
 	}
-	piled := s.piling >= pileSteps && s.least >= min(pileSteps*s.begun, largePile)
-	if piled || shed*pileShare >= s.begun && within(refusedAt, swampMemory, at) {
-		s.until.Store(int64(at + fullMemory))
+	if s.least > s.height || 2*s.least < s.height {
+		s.height = s.least
+	}
+	if s.piling >= pileSteps && s.least >= min(pileSteps*s.begun, largePile) {
+		s.until.Store(int64(at + swampMemory))
+	}
+}
+
+func (s *Swamp) noteRefusal(at time.Duration) {
+	if s.refusedAt.Store(int64(at)); s.On(at) {
+		s.until.Store(int64(at + swampMemory))
 	}
 }
 
@@ -70,9 +78,6 @@ func within(then int64, d, at time.Duration) bool { return then != 0 && at-time.
 
 // On reports whether the client is swamped.
 func (s *Swamp) On(at time.Duration) bool { return s != nil && int64(at) < s.until.Load() }
-
-// Shed notes a read that has failed because of that.
-func (s *Swamp) Shed() { s.shed.Add(1) }
 
 // Swamp returns that of the directory's client, or nil if d is.
 func (d *Directory) Swamp() *Swamp {
@@ -87,7 +92,7 @@ func (n *Node) Full(at time.Duration) bool { return within(n.fullAt.Load(), full
 
 func (n *Node) noteFull(at time.Duration) {
 	if n.fullAt.Store(int64(at)); n.directory != nil {
-		n.directory.swamp.refusedAt.Store(int64(at))
+		n.directory.swamp.noteRefusal(at)
 	}
 }
 
@@ -95,7 +100,7 @@ func (n *Node) pause(at time.Duration) time.Duration { return time.Duration(n.pa
 
 // NoTime returns the failure of a swamped client's read that n could not serve in time, or else nil.
 func (n *Node) NoTime(at time.Duration) error {
-	if n.pause(at) <= 0 && !n.Refusing(at) && n.SilentFor(at) < swampedWait && !n.latestReads.stands(at) {
+	if !within(n.fullAt.Load(), swampMemory, at) || n.pause(at) <= 0 && !n.Refusing(at) && n.SilentFor(at) < swampedWait && !n.latestReads.stands(at) {
 		return nil
 	}
 	return n.errNoTime()
@@ -132,7 +137,10 @@ func (n *Node) fetchInTurn(ctx context.Context, fetch func() ([]byte, error)) ([
 		if n.noteFull(at); refusal.wait <= 0 || refusal.wait >= maxPause || !within(n.heardAt.Load(), maxPauses, at) {
 			return nil, err
 		}
-		if n.pausedUntil.Store(int64(at + refusal.wait)); n.directory.swamp.On(at) || at-began >= maxPauses {
+		if n.directory.swamp.On(at) {
+			n.pausedUntil.Store(int64(at + refusal.wait + swampedPause))
+			return nil, err
+		} else if n.pausedUntil.Store(int64(at + refusal.wait)); at-began >= maxPauses {
 			return nil, err
 		}
 	}

@@ -1,11 +1,8 @@
 package remote
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func TestOnlyCallersWhoOutrunFullNodesSwampAClient(t *testing.T) {
@@ -29,7 +26,8 @@ func TestOnlyCallersWhoOutrunFullNodesSwampAClient(t *testing.T) {
 		neverIsSwamped bool
 	}{
 		"three times too many": {begin: steady(30), end: steady(10), from: 1500 * time.Millisecond, to: length},
-		"and then few":         {begin: until(10*time.Second, 30, 5), end: steady(10), from: 1500 * time.Millisecond, to: 12 * time.Second},
+		"and then few":         {begin: until(10*time.Second, 30, 5), end: steady(10), from: 1500 * time.Millisecond, to: 16 * time.Second},
+		"a few too many":       {begin: steady(33), end: steady(32), from: 5 * time.Second, to: length},
 		"nodes that keep up":   {begin: steady(10), end: steady(10), neverIsSwamped: true},
 		"nodes with no writes": {begin: steady(30), end: steady(10), fullFrom: length, neverIsSwamped: true},
 		"a stall":              {begin: steady(10), end: until(3*time.Second, 0, 12), fullFrom: 3 * time.Second, neverIsSwamped: true},
@@ -40,13 +38,11 @@ func TestOnlyCallersWhoOutrunFullNodesSwampAClient(t *testing.T) {
 		var s Swamp
 		var first, last time.Duration
 		for at, pile := tick, 0; at < length; at += tick {
-			if at >= test.fullFrom {
-				s.refusedAt.Store(int64(at))
+			if at >= test.fullFrom && pile+test.begin(at, pile) > test.end(at, pile) {
+				s.noteRefusal(at)
 			}
 			for range test.begin(at, pile) {
-				if s.Begin(pile, at); s.On(at) && pile >= test.end(at, pile) {
-					s.Shed()
-				} else {
+				if s.Begin(pile, at); !s.On(at) || pile < test.end(at, pile) {
 					pile++
 				}
 			}
@@ -60,16 +56,4 @@ func TestOnlyCallersWhoOutrunFullNodesSwampAClient(t *testing.T) {
 			t.Errorf("%s: it was swamped from %v to %v", name, first, last)
 		}
 	}
-}
-
-func TestKnownASmallExcessOfReadsFailsAtOnce(t *testing.T) {
-	var s Swamp
-	shown := errors.New("with 3% too many reads, the wait for each grew to 3 s")
-	for at := time.Millisecond; at < 100*time.Second; at += time.Millisecond {
-		s.refusedAt.Store(int64(at))
-		if s.Begin(int(at/time.Millisecond)*3/100, at); s.On(at) {
-			shown = nil
-		}
-	}
-	known.Bug(t, "overloaded-reads-wait-in-the-client", shown)
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/sched"
 )
 
 // Config describes a Cache.
@@ -40,6 +41,8 @@ type Config struct {
 	MemoryBytes func() int64
 	// Within is wait.Within. It is nil if readers are jobs of a simulation, and so must not block on a channel.
 	Within func(time.Duration, func()) bool
+	// Gate, unless nil, has readers pay for the checks.
+	Gate *sched.Gate
 }
 
 // A Cache is a node's pages of other nodes' shards.

@@ -46,7 +46,7 @@ func (c *Cache) startCheck() {
 	}
 	replies := slices.Clone(c.unchecked[:count])
 	c.unchecked, c.checking = slices.Delete(c.unchecked, 0, count), c.checking+1
-	c.env.Go(machine.Vital, func() { c.check(replies) }, func() {
+	c.env.Go(machine.Vital, func() { c.cfg.Gate.ForReads(func() { c.check(replies) }) }, func() {
 		for _, r := range replies {
 			if c.forget(r.ask); r.err == nil {
 				r.err = c.take(r)

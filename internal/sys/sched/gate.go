@@ -26,7 +26,8 @@ const (
 	maxReadWait, maxRetryAfter = 100 * time.Millisecond, time.Second
 	// Reads are swamped once they have been past their share for swampTime, but for gaps of under swampGap. Waiting then makes
 	// all of them late, and serves no more. So none waits, and those that are refused stay away until a share of swampRest is saved up.
-	swampTime, swampGap, swampRest = 400 * time.Millisecond, 200 * time.Millisecond, 10 * time.Millisecond
+	// That lasts until they have kept to it for swampMemory.
+	swampTime, swampGap, swampRest, swampMemory = 400 * time.Millisecond, 200 * time.Millisecond, 5 * time.Millisecond, time.Second
 	// requestPrice is about what HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
 	// In a process that is pressed, the waits and the switches of threads bring that to pressedPrice.
 	requestPrice, pressedPrice = 40 * time.Microsecond, 120 * time.Microsecond
@@ -49,6 +50,7 @@ type Gate struct {
 	pressed               atomic.Bool // as the Turns are
 	swamped, rushing      atomic.Bool
 	all, low              tally
+	forReads              atomic.Int64 // the part of the jobs' CPU time that reads were charged
 	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
 	// These are under the Scheduler's lock.
@@ -152,6 +154,19 @@ func (w Watch) End(reads int, low bool) {
 	if w.gate.all.charge(reads, took); low {
 		w.gate.low.charge(1, took)
 	}
+}
+
+// ForReads runs a job's work that only readers need. In a pressed process they pay for it, and it earns them no time.
+func (g *Gate) ForReads(work func()) {
+	if !g.Pressed() || priority.CurrentThread() == nil {
+		work()
+		return
+	}
+	began := priority.OwnCPU()
+	work()
+	took := priority.OwnCPU() - began
+	g.forReads.Add(int64(took))
+	g.all.charge(0, took)
 }
 
 // Press tells whether more writes are offered than the process takes. Reads then get their share only of what they and the jobs
@@ -316,7 +331,7 @@ func (g *Gate) look(now time.Duration) {
 	g.lesser.settle(&g.all, now-g.paidAt, free+share/2)
 	g.lowest.settle(&g.low, now-g.paidAt, divided*leastLowShare)
 	g.paidAt = now
-	if now-g.owingAt > swampGap {
+	if gap := now - g.owingAt; gap > swampMemory || gap > swampGap && !g.swamped.Load() {
 		g.owingSince = now
 	}
 	if g.kept.debt > 0 {
@@ -331,7 +346,7 @@ func (g *Gate) look(now time.Duration) {
 func (g *Gate) follow(now time.Duration) {
 	if s, elapsed := g.s, now-g.gotAt; elapsed >= weighGap {
 		g.got.follow(s.processCPU(), elapsed)
-		g.jobs.follow(s.cpu[machine.Batch]+s.cpu[machine.Vital], elapsed)
+		g.jobs.follow(s.cpu[machine.Batch]+s.cpu[machine.Vital]-time.Duration(g.forReads.Load()), elapsed)
 		g.reads.follow(time.Duration(g.all.charged.Load()), elapsed)
 		g.gotAt = now
 	}
