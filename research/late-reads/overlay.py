@@ -100,6 +100,10 @@ EDITS = {
     "client/roots.go": [
         ("	if s.Epoch > c.log.floor() {", '	defer steps.Log("root", nil, time.Now(), s.Epoch)\n'),
     ],
+    "internal/node/reads/open.go": [
+        ("		s.slowOpenings.Add(1)\n",
+         '		defer steps.Log("derive", nil, time.Now(), s.backsUp(src.holding), min(s.view.Load().epoch-src.epoch, 4), src.prover.Holds(src.seq), src.prover.Ready(true))\n'),
+    ],
     "internal/node/reads/publish.go": [
         ("	v, err := s.extend(old, n, versions)\n", '	defer steps.Log("publish", nil, time.Now(), n.Epoch)\n'),
     ],
