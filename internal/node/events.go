@@ -170,7 +170,7 @@ func (n *Node) computed(s *shards.Shard, batches []*replica.Batch) {
 	last := batches[len(batches)-1]
 	n.appeals.Computed(s, batches)
 	n.links.GiveRefunds(s, batches)
-	n.terms.Send(s, last.Seq)
+	n.terms.Computed(s, last)
 	likelyCut := n.schedule.OfRound(s, batches[0].Seq, last.Seq)
 	n.heat.OpenAhead(s, batches, s.Leads() && !likelyCut && n.schedule.RoundToCome())
 	n.cache.Computed(s, last, likelyCut)

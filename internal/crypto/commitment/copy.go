@@ -55,9 +55,11 @@ func (p *Prover) copyOf(seq uint64, whole bool) (Copy, bool) {
 	}
 	v := all[i].version
 	c, base := Copy{Seq: seq, Span: uint32(v.span)}, []Point(nil)
-	if j, found := search(all, p.sealed.Load()); found && j < i && !whole && len(all[j].version.upper) == len(v.upper) {
+	// Terms that a reader has derived were never sent, so no replica could amend them.
+	if j, found := search(all, p.sealed.Load()); found && j < i && !whole && all[j].version.given.Load() && len(all[j].version.upper) == len(v.upper) {
 		c.Base, base = all[j].version.data(), all[j].version.upper
 	}
+	v.given.Store(true)
 	if v.live != nil {
 		c.Report = v.live.report
 	}

@@ -186,3 +186,20 @@ func TestAWrongCopyThatNobodyReadsSpoilsOneCheck(t *testing.T) {
 		t.Error("the wrong copy would fail the next epoch's check too")
 	}
 }
+
+func TestACopyAmendsNoStateThatOnlyAReaderHasDerived(t *testing.T) {
+	p := newPair(t, 50)
+	if err := p.adopt(p.write(1)); err != nil {
+		t.Fatal(err)
+	}
+	// The seal takes a batch that was computed together with the next, and so was not prepared.
+	p.seq++
+	p.values = p.values.With([]commitment.Change{{Slot: 2, Value: number(7)}})
+	sealed := prepare(t, p.setup.Prover(t, testShard), p.seq, p.values)
+	p.primary.Sealed(p.seq)
+	checkOpen(t, p.setup, p.primary, testShard, p.seq, p.values, sealed, 2)
+
+	if err := p.adopt(p.write(3)); err != nil || !p.ready(3) {
+		t.Errorf("the backup cannot use the next copy: %v", err)
+	}
+}

@@ -139,23 +139,36 @@ func (p *Prover) Ready(forReads bool) bool {
 // attestation or a read must have. It keeps each leaf that a reader then makes, until
 // moving them has cost, without any read, as much as making them all twice.
 func Prepare(jobs []Job) ([]Report, error) {
-	steps := make([]*versionUpdate, len(jobs))
+	steps, due := make([]*versionUpdate, len(jobs)), make([]*versionUpdate, 0, len(jobs))
 	for i, j := range jobs {
 		p, from := j.Prover, j.Prover.nearest(j.Seq)
+		if j.isDone(from) {
+			steps[i] = &versionUpdate{to: from}
+			continue
+		}
 		steps[i] = &versionUpdate{
 			prover: p, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, later: j.CheckLater,
 			adopt: p.toAdopt(from), bare: from != nil && p.slice.demand.hasEnded(from.span), combBudget: p.budget,
 		}
+		due = append(due, steps[i])
 	}
-	if err := advance(steps); err != nil {
+	if err := advance(due); err != nil {
 		return nil, err
 	}
 	reports := make([]Report, len(jobs))
 	for i, s := range steps {
+		if s.from != nil && s.from.seq == s.seq && s.from.data() == s.to.data() {
+			s.to.given.Store(s.from.given.Load())
+		}
 		reports[i] = Report{s.to.data(), slices.Clone(s.to.live.report)}
 		jobs[i].Prover.change(func(d *draft) { d.put(s.to) })
 	}
 	return reports, nil
+}
+
+// isDone reports whether a live version, which may be nil, will do for j. That is usual for a commit batch, which was guessed.
+func (j *Job) isDone(v *version) bool {
+	return v != nil && v.seq == j.Seq && j.CheckLater && (j.ForReads || v.live.report != nil) && v.live.values.Equal(j.Values)
 }
 
 // Sealed says that the state after batch seq was sealed, and that none between

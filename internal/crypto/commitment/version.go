@@ -30,6 +30,7 @@ type version struct {
 
 	copied  bool        // another replica computed it
 	checked atomic.Bool // readers may use it (R15)
+	given   atomic.Bool // a Copy has been made of it, or of the version that it is a part of
 }
 
 // liveTerms are what a version loses when it is thinned.
@@ -133,6 +134,7 @@ func (v *version) thinned() *version { return v.with(v.upper) }
 // with returns a version that has only the given terms of v.
 func (v *version) with(upper []Point) *version {
 	part := &version{seq: v.seq, span: v.span, upper: upper, copied: v.copied}
+	part.given.Store(v.given.Load())
 	part.checked.Store(v.checked.Load())
 	return part
 }

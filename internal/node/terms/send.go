@@ -4,6 +4,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/peers"
+	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
@@ -24,7 +25,28 @@ var outgoingTo = peers.NewLocal[outgoing]()
 // firstSent is the first batch whose terms this node has sent in a generation.
 var firstSent = shards.NewLocal[struct{ generation, seq uint64 }]()
 
-// Send follows the computing of a shard's batches.
+// guessSent is the last guess whose terms this node has sent.
+var guessSent = shards.NewLocal[guess]()
+
+type guess struct {
+	generation, seq uint64
+	data            commitment.Point
+}
+
+// Computed follows the computing of a shard's batches, of which this is the last. A commit batch is computed only after
+// its seal, and by a slow primary much later, which is when readers turn to the backups. So its likely terms go ahead of it.
+func (u *Supply) Computed(s *shards.Shard, last *replica.Batch) {
+	sent := guessSent(s)
+	if *sent != (guess{s.State().Generation, last.Seq, last.Data}) {
+		u.Send(s, last.Seq)
+	}
+	if g := last.Guess; g != nil && s.Leads() {
+		*sent = guess{s.State().Generation, g.Version.Seq(), g.Data}
+		u.Send(s, sent.seq)
+	}
+}
+
+// Send passes on the terms after a batch, if the node leads s.
 func (u *Supply) Send(s *shards.Shard, seq uint64) {
 	if !s.Leads() {
 		return

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -76,5 +77,27 @@ func TestBackupsAreSentTheirPrimarysTerms(t *testing.T) {
 				t.Errorf("%v had to derive the terms of epoch %d", p.ID, epoch)
 			}
 		}
+	}
+}
+
+func TestBackupsHaveATransactionsTermsBeforeItsSeal(t *testing.T) {
+	c, sentAt := scenario(t, apart), map[uint64][]uint64{}
+	c.put(keyName(lowKey), keyName(highKey))
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if terms, ok := m.(*wire.Terms); ok {
+			for _, s := range terms.Shards {
+				if s.Shard == c.shard().Shard {
+					sentAt[s.Copy.Seq] = append(sentAt[s.Copy.Seq], c.epoch())
+				}
+			}
+		}
+	}
+	sealed := c.justAfterASeal()
+	x := c.crossTxn()
+	c.submitTxn(x)
+	c.awaitAnswers(x, 2)
+	c.Run(c.interval / 4)
+	if got := sentAt[c.shard().Cut.Seq]; !slices.Equal(got, []uint64{sealed, sealed}) {
+		t.Errorf("the terms of the commit batch were sent after the epochs %v, want once to each backup after %d", got, sealed)
 	}
 }
