@@ -149,6 +149,4 @@ func (h loadHost) Rushing() bool                    { return h.n.recovery.Rushin
 func (h loadHost) Offered() uint64                  { return h.n.intake.Offered() }
 func (h loadHost) Behind() bool                     { return h.n.delay.Behind() }
 func (h loadHost) SlowDisk() bool                   { return h.n.log.Slow() }
-func (h loadHost) BusyPercent() uint8 {
-	return max(h.n.meter.Pace().BusyPercent, h.n.delay.Percent())
-}
+func (h loadHost) BusyPercent() uint8               { return h.n.meter.Pace().BusyPercent }

@@ -29,7 +29,7 @@ func (n *Node) tickPeers() {
 	n.sendToPeers()
 	n.peers.DraftPulses(wire.Pulse{
 		MaxShardBytes: n.config.MaxShardBytes,
-		BusyPercent:   loadHost{n}.BusyPercent(), SlowDisk: n.log.Slow(), Behind: n.delay.Behind(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
+		BusyPercent:   n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Behind: n.delay.Behind(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
 	}, n.room.Declines)
 	n.aids.AskInPulses()
 	n.room.TellPeers()
@@ -52,7 +52,7 @@ func (n *Node) review() {
 	n.delay.Wait(n.log.Waited())
 	n.queue.Review(n.peers.FewBehind(true))
 	n.reads.SetStarting(n.recovery.Starting() && n.config.Gate != nil) // Simulated reads take no time.
-	if n.log.Slow() || !n.delay.Prompt() || n.recovery.Starting() || !n.peers.AllWell() {
+	if n.log.Slow() || n.delay.Behind() || n.recovery.Starting() || !n.peers.AllWell() {
 		n.schedule.Hurry()
 	}
 	n.links.Review()

@@ -39,7 +39,7 @@ type Pulse struct {
 	Count       uint64        // rises within a boot, so that a late pulse is ignored
 	Epoch       uint64        // the newest it knows to be sealed
 	Next        time.Duration // when the next pulse is due
-	BusyPercent uint8         // as in Pace, or its usual delay as a share of Settings.MostDelay if that is more
+	BusyPercent uint8         // as in Pace
 	SlowDisk    bool          // something has lately waited for it beyond SlowLogWait
 	Stuck       bool          // its disk is full or does not finish fsyncs
 	Lack        Reason        // DiskFull or MemoryFull, if it is short of room
@@ -59,7 +59,7 @@ type Pulse struct {
 	WantsMultiproofs, WantsStateDiffs []uint32
 	// Stutters says that it runs too seldom to lead.
 	Stutters bool
-	// Behind says that its delay has lately been over Settings.MostDelay, so that it leaves the attesting to others.
+	// Behind says that its delay has lately been well over Settings.MostDelay, so that it leaves the attesting to others.
 	Behind bool
 	// Wakes says that it needs the receiver's pulses, which must therefore not sleep.
 	Wakes bool

@@ -8,11 +8,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A node counts as behind for behindGaps after its usual delay was over a gap, or that of one gap over one and a half.
-const behindGaps = 8
-
-// A batch that has waited for company has one part in promptPart of the gap left.
-const promptPart = 5
+// A node counts as behind for behindGaps after its usual delay was over behindPercent of a gap, or that of one gap over two.
+const behindGaps, behindPercent = 8, 125
 
 // A Delay measures how long the node takes over the work for one seal. That is the length of its round, and the longest that a
 // batch then waited for a core, for its check or for the disk. Neither would do alone: a round takes its shards at the pace
@@ -23,7 +20,7 @@ type Delay struct {
 
 	since       time.Duration    // when this gap began
 	round, wait time.Duration    // the longest in it
-	past, waits [3]time.Duration // of the last gaps, newest first
+	past        [3]time.Duration // of the last gaps, newest first
 	behindUntil time.Duration
 }
 
@@ -42,7 +39,7 @@ func (d *Delay) note(longest *time.Duration, took time.Duration) {
 	if d.env.Now()-d.since > d.gap*3/2 {
 		d.endGap()
 	}
-	if *longest = max(*longest, took); d.round+d.wait > d.gap*3/2 || d.Usual() > d.gap {
+	if *longest = max(*longest, took); d.round+d.wait > 2*d.gap || d.Usual() > d.gap*behindPercent/100 {
 		d.behindUntil = d.env.Now() + behindGaps*d.gap
 	}
 }
@@ -56,25 +53,17 @@ func (d *Delay) Sealed() {
 
 func (d *Delay) endGap() {
 	d.past = [...]time.Duration{d.round + d.wait, d.past[0], d.past[1]}
-	d.waits = [...]time.Duration{d.wait, d.waits[0], d.waits[1]}
 	d.since, d.round, d.wait = d.env.Now(), 0, 0
 }
 
 // Usual returns the median of the last three gaps, so that one stall counts for nothing and two do.
-func (d *Delay) Usual() time.Duration { return median(d.past) }
-
-func median(three [3]time.Duration) time.Duration {
-	slices.Sort(three[:])
-	return three[1]
+func (d *Delay) Usual() time.Duration {
+	sorted := d.past
+	slices.Sort(sorted[:])
+	return sorted[1]
 }
 
-// Prompt reports whether a batch that the node has kept waiting for company would still make its seal.
-func (d *Delay) Prompt() bool { return !d.Behind() && median(d.waits) <= d.gap/promptPart }
-
-// Percent returns Usual as a share of the gap, up to 100.
-func (d *Delay) Percent() uint8 { return uint8(min(100, 100*d.Usual()/d.gap)) }
-
-// Behind reports whether the node has lately needed more than a gap for the work of one.
+// Behind reports whether the node has lately needed far more than a gap for the work of one.
 func (d *Delay) Behind() bool { return d.env.Now() < d.behindUntil }
 
 // Timing returns the node's Env, with each job counted as a Wait.

@@ -13,21 +13,21 @@ func TestTheDelayIsTheRoundAndTheLongestWaitOfTwoGapsInThree(t *testing.T) {
 	d := r.queue.delay
 	for i, gap := range []struct {
 		round, wait, usual time.Duration
-		behind, prompt     bool
+		behind             bool
 	}{
-		{300 * ms, 50 * ms, 0, false, true},
-		{300 * ms, 50 * ms, 350 * ms, false, true},
-		{300 * ms, 900 * ms, 350 * ms, false, true},
-		{0, 300 * ms, 350 * ms, false, false},
-		{900 * ms, 150 * ms, 1050 * ms, true, false}, // A full node has next to no queue.
+		{300 * ms, 50 * ms, 0, false},
+		{300 * ms, 50 * ms, 350 * ms, false},
+		{300 * ms, 1100 * ms, 350 * ms, false},
+		{0, 300 * ms, 350 * ms, false},
+		{900 * ms, 400 * ms, 1300 * ms, true},
 	} {
 		d.Round(gap.round)
 		d.Wait(gap.wait)
 		d.Wait(gap.wait / 2)
 		r.Time += time.Second
 		d.Sealed()
-		if r.queue.Review(false); d.Usual() != gap.usual || d.Behind() != gap.behind || d.Prompt() != gap.prompt {
-			t.Errorf("gap %d: got %v, behind %v and prompt %v; want %+v", i, d.Usual(), d.Behind(), d.Prompt(), gap)
+		if r.queue.Review(false); d.Usual() != gap.usual || d.Behind() != gap.behind {
+			t.Errorf("gap %d: got %v and behind %v; want %+v", i, d.Usual(), d.Behind(), gap)
 		}
 	}
 	for range 2 * behindGaps {
@@ -42,7 +42,7 @@ func TestTheDelayIsTheRoundAndTheLongestWaitOfTwoGapsInThree(t *testing.T) {
 func TestAJobThatDoesNotEndCountsInTheDelay(t *testing.T) {
 	r := newRig(t, JobWrites, ForSeal)
 	r.queue.Start(pace.Closing)
-	r.Time += 2 * time.Second
+	r.Time += 3 * time.Second
 	if r.queue.Review(false); !r.queue.delay.Behind() {
 		t.Error("the node is not behind")
 	}

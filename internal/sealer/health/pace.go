@@ -53,7 +53,7 @@ func (t *Tracker) delayOf(n *node) time.Duration {
 	}
 	pace := n.paces.usual()
 	if pace.Behind {
-		return 2 * t.mostDelay // a whole round, and as long a wait
+		return 3 * t.mostDelay // It does not say by how much.
 	}
 	return t.mostDelay * time.Duration(pace.BusyPercent) / 100
 }

@@ -21,19 +21,21 @@ const (
 	evenSlack = 1.1
 	// A slow node is relieved until its delay is aimedDelay, or the median. Up to easyDelay it has time to spare, however it compares.
 	aimedDelay, easyDelay = 0.5, 0.45
-	// Others take its shards until their own delay would be fullDelay, or fullestDelay if it is behind.
-	fullDelay, fullestDelay = 0.6, 0.85
+	// Others take its shards until their own delay would be fullDelay, or fullestDelay if its own is still longer by farDelay.
+	fullDelay, fullestDelay, farDelay = 0.6, 0.85, 0.25
 	// A node that is behind with ownFactor times the median delay has a reason of its own, and gives up all its primaries. Up to one
 	// in behindPart are then relieved by any node that is not behind. With less, the time that it was left with would be lacking on the others.
-	behindPart, ownFactor = 8, 2
+	behindPart, ownFactor = 8, 3
 	// It takes reactionEpochs until primaries have moved and the reports show it.
 	reactionEpochs = 2
-	// A node that is not behind is first watched for one plan for each doubtBytes that a core leads, up to maxDoubtPlans.
-	// Large shards start cold on their new primaries.
-	doubtBytes, maxDoubtPlans = 512 << 20, 5
+	// A large shard starts cold on its new primary, which reads all its pages, and the delays of nodes that have them scatter widely.
+	// So those are averaged over one more plan for each doubtBytes that a core leads, up to maxDoubtPlans, and each adds doubtMargin
+	// to the thresholds. Busy nodes scatter too, and get busyDoubtPlans at least. An average must be lastingFactor times the median one.
+	doubtBytes, maxDoubtPlans, busyDoubtPlans = 512 << 20, 5, 2
+	doubtMargin, lastingFactor                = 0.03, 1.4
 	// While a node has time to spare, its quota grows by a mean node's primaries in forgiveTime, and up to three times as fast while it rests.
 	// If it was behind, that begins after a probation. A slow disk or link looks well once it is spared, so it gets longProbation.
-	forgiveTime, probation, longProbation = 40 * time.Second, 20 * time.Second, 90 * time.Second
+	forgiveTime, probation, longProbation = time.Minute, 20 * time.Second, 90 * time.Second
 	// A node that leads nothing, and is still slow after lastingSlowness, gives up
 	// burdenStep of a mean node's replicas, and as much again each time.
 	// One that is still behind holds its primaries' senders up, and begins after lastingLag.
@@ -52,15 +54,14 @@ const (
 type pace struct {
 	// handicap is how many mean nodes' primaries its quota is short of mostLeads. It counts as holding burden mean nodes' replicas more.
 	handicap, burden float64
-	// carried is the host's at this plan, and measured at the last, which is all that its delay can show.
+	// carried is the host's at this plan, and measured what it was in the time that its delay is from.
 	carried, measured    float64
-	pressed              bool       // it is behind for a reason of its own, or has a slow disk
-	delays               [2]float64 // at this plan and the last
+	pressed              bool    // it is behind for a reason of its own, or has a slow disk
+	delay                float64 // averaged
 	unreachable, lagging bool
 	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
 	forgiveFrom          uint64 // the end of its probation
 	slowEpochs           uint64 // in which it was slow with nothing left to lead
-	suspicion            uint64 // see lastingly
 	lagEpochs            uint64 // in which it was behind even so, during this probation
 }
 
@@ -90,23 +91,22 @@ func (r *round) weighPaces() {
 	for _, s := range r.shards {
 		r.carrier(s).carried += s.weight
 	}
-	var nodes []wire.NodeStatus
-	nodes, r.medianDelay = r.health.Nodes(r.state)
-	meanLeads := r.meanLeads()
+	nodes, medianNow := r.health.Nodes(r.state)
+	doubt, meanLeads := r.averageDelays(nodes, medianNow), r.meanLeads()
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
-		h.delay, h.taken = r.health.Delay(n.Node), float64(n.MachinePercent)/100
+		h.taken = float64(n.MachinePercent) / 100
+		now, margin := r.health.Delay(n.Node), doubtMargin*float64(doubt)
 		// Readers would take whatever time a surging node's primaries left, and more caches are on their way.
-		n.Behind = n.Behind && !h.surging && h.delay > ownFactor*r.medianDelay
-		n.SlowProcessor = r.lastingly(h, n.SlowProcessor && !h.surging) || n.Behind
+		n.Behind = n.Behind && !h.surging && now > max(health.Behind+2*margin, ownFactor*max(medianNow, r.medianDelay))
+		n.SlowProcessor = n.Behind || n.SlowProcessor && !h.surging && (doubt == 0 || h.delay > max(health.Slow+margin, lastingFactor*r.medianDelay))
 		h.slow = n.SlowProcessor || n.SlowDisk
 		p.pressed, p.unreachable, p.lagging = n.Behind || n.SlowDisk, n.Unreachable, n.Lagging
-		p.delays = [...]float64{h.delay, p.delays[0]}
 		if r.earlier == 0 {
-			p.carried = h.carried
+			p.carried, p.measured = h.carried, h.carried
 		}
-		p.measured, p.carried = p.carried, h.carried
-		r.behind += oneIf(h.delay > health.Behind)
+		p.measured, p.carried = p.measured+(p.carried-p.measured)/float64(1+doubt), h.carried
+		r.behind += oneIf(now > health.Behind)
 		switch {
 		case n.Unreachable:
 			p.handicap = mostLeads
@@ -114,21 +114,21 @@ func (r *round) weighPaces() {
 			r.spare(h)
 		case n.Behind:
 			p.handicap, p.forgiveFrom = mostLeads, max(p.forgiveFrom, r.beat+r.epochsIn(probation))
-		case n.SlowProcessor && (p.changedAt == 0 || r.state.BeatsSince(p.changedAt) >= reactionEpochs):
+		case n.SlowProcessor && (p.changedAt == 0 || r.state.BeatsSince(p.changedAt) >= reactionEpochs+doubt):
 			// So much of its work is to go that it has time to spare. While the others have none, the delay rises far faster than the work.
 			work := h.carried + h.weight/health.LeadCost*float64(oneIf(r.medianDelay <= aimedDelay))
 			kept := max(0, h.carried-work*(1-max(r.medianDelay, aimedDelay)/h.delay))
 			p.handicap, p.changedAt = max(p.handicap, mostLeads-kept/meanLeads), r.state.Epoch
-		case !n.SlowProcessor && !n.Lagging && h.delay <= max(r.medianDelay, easyDelay):
-			// It keeps what it bears. If that is a whole share, the trouble passed before anyone could help.
-			if p.handicap = max(0, min(p.handicap, mostLeads-h.carried/meanLeads)); h.carried >= meanLeads*(1-tolerance/4) {
-				p.handicap = 0
-			}
+		case !n.SlowProcessor && !n.Lagging && max(h.delay, now) <= max(r.medianDelay, easyDelay):
+			p.handicap = max(0, min(p.handicap, mostLeads-h.carried/meanLeads)) // It keeps what it bears.
 			// Its time cannot be spared while the others are slow.
 			if r.beat >= p.forgiveFrom || r.medianDelay > health.Slow && h.delay <= restingDelay {
 				p.handicap = max(0, p.handicap-max(1, 3*(1-h.delay/restingDelay))*r.interval.Seconds()/forgiveTime.Seconds())
 				p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
 			}
+		}
+		if !h.slow && !n.Unreachable && !n.Lagging && now <= max(medianNow, easyDelay) && h.carried >= meanLeads*(1-tolerance/4) {
+			p.handicap = 0 // The trouble has passed before anyone could help.
 		}
 		if h.slow && h.leads < meanLeads*tolerance {
 			p.slowEpochs++
@@ -150,22 +150,29 @@ func (r *round) weighPaces() {
 	}
 }
 
-// lastingly notes whether h is slow in this plan, and reports whether it is and has been for long enough.
-func (r *round) lastingly(h *host, slow bool) bool {
-	p := &r.paces[h.ID.Number()]
-	doubt := 2 * min(r.bytes/uint64(max(1, len(r.lightest)*h.cores))/doubtBytes, maxDoubtPlans)
-	if h.delay > health.Behind {
-		doubt = min(doubt, 2)
+// averageDelays gives the hosts their delays, and returns over how many more plans those are averaged.
+func (r *round) averageDelays(nodes []wire.NodeStatus, medianNow float64) (doubt uint64) {
+	cores := 0
+	for _, n := range nodes {
+		cores += max(1, r.host(n.Node).cores)
 	}
-	if r.medianDelay > aimedDelay {
-		doubt = max(doubt, 2) // The delays of busy nodes scatter widely.
+	if doubt = min(r.bytes/uint64(max(1, cores))/doubtBytes, maxDoubtPlans); medianNow > aimedDelay {
+		doubt = max(doubt, busyDoubtPlans)
 	}
-	if slow {
-		p.suspicion = min(p.suspicion, 2*doubt) + 2
-	} else if p.suspicion > 0 {
-		p.suspicion--
+	delays := make([]float64, 0, len(nodes))
+	for _, n := range nodes {
+		p := &r.paces[n.Node.Number()]
+		if r.earlier == 0 {
+			p.delay = medianNow
+		}
+		// A long stall says no more than a short one of how the node will do.
+		p.delay += (min(r.health.Delay(n.Node), max(2*health.Behind, ownFactor*medianNow)) - p.delay) / float64(1+doubt)
+		r.host(n.Node).delay, delays = p.delay, append(delays, p.delay)
 	}
-	return slow && p.suspicion > doubt
+	if slices.Sort(delays); len(delays) > 0 {
+		r.medianDelay = delays[(len(delays)-1)/2]
+	}
+	return doubt
 }
 
 // spare has h give up all its primaries, for a long probation.
@@ -177,8 +184,7 @@ func (r *round) spare(h *host) {
 // delayWith returns the delay that h is expected to have with what it has just been given, and so much more.
 func (r *round) delayWith(h *host, more float64) float64 {
 	p := &r.paces[h.ID.Number()]
-	delay := slices.Max(p.delays[:])
-	return delay + max(delay, r.medianDelay)*max(0, h.carried+more-min(p.carried, p.measured))/r.meanLeads()
+	return max(h.delay, r.health.Delay(h.ID)) + max(h.delay, r.medianDelay)*max(0, h.carried+more-min(p.carried, p.measured))/r.meanLeads()
 }
 
 // mayRelieve reports whether to may take s from a host that is past its quota. A new primary has terms to make and
@@ -189,17 +195,15 @@ func (r *round) mayRelieve(s *shard, from, to *host) bool {
 	switch {
 	case giver.unreachable || taker.unreachable:
 		return !taker.unreachable // Without clients a shard takes no writes, so any load elsewhere is better.
-	case r.passesQuota(to, s.weight) || to.delay > health.Behind:
+	case r.passesQuota(to, s.weight) || r.health.Delay(to.ID) > health.Behind:
 		return false
 	case giver.pressed || giver.lagging:
 		even := r.meanLeads() * float64(r.wanted) / float64(max(1, len(r.lightest)-min(r.behind, max(1, len(r.lightest)/laggingPart))))
 		return (delay <= fullestDelay || r.behind <= max(1, len(r.lightest)/behindPart)) && to.carried <= max(evenSlack*even, mostLeads*r.meanLeads()-s.weight)
-	case from.delay > health.Behind:
-		return delay <= fullestDelay && to.carried+s.weight <= mostLeads*r.meanLeads()
 	case to.delay <= restingDelay:
 		return delay <= fullDelay && to.carried+s.weight <= mostLeads*r.meanLeads()
 	}
-	return delay <= fullDelay && to.carried+s.weight <= usualLeads*r.meanLeads()
+	return delay <= max(fullDelay, min(fullestDelay, from.delay-farDelay)) && to.carried+s.weight <= usualLeads*r.meanLeads()
 }
 
 // relieveSlowNodes takes primaries from the nodes that are past their quotas, the slowest first. It moves far more in one epoch

@@ -396,11 +396,11 @@ func TestLargeShardsLeaveOnlyANodeThatStaysSlow(t *testing.T) {
 	for _, c := range []struct {
 		slowEpochs, everyEpochs uint64
 		leave                   bool
-	}{{4, 20, false}, {20, 20, true}, {3, 5, true}} {
+	}{{4, 20, false}, {20, 20, true}, {4, 5, true}} {
 		w, _ := surgeWorld(t, 0)
 		w.pace = func(p wire.Peer) wire.Pace {
 			slow := p == 1 && w.Epoch%c.everyEpochs < c.slowEpochs
-			return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(slow))}
+			return wire.Pace{BusyPercent: uint8(25 + 75*oneIf(slow))}
 		}
 		for i := range w.loads {
 			w.loads[i].Bytes *= 2

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -25,7 +27,7 @@ func delayedWorld(t *testing.T, usual float64, slowness map[wire.Peer]float64) *
 func TestAFullNodeLosesLargeShardsAtOnce(t *testing.T) {
 	slowness := map[wire.Peer]float64{}
 	w := delayedWorld(t, 0.35, slowness)
-	slowness[1] = 3.2
+	slowness[1] = 4
 	if w.run(2); w.delay(1) > 0.5 {
 		t.Errorf("after one plan and its hand-backs it leads %d shards", w.leads(1))
 	}
@@ -42,22 +44,25 @@ func TestPrimariesSoonReturnToANodeThatWasOnlyBrieflyBehind(t *testing.T) {
 	slowness[1] = 10
 	w.run(2)
 	clear(slowness)
-	if w.run(25); w.leads(1) < 32*2/3 {
-		t.Errorf("after 50 s it leads %d shards, and a mean node 32", w.leads(1))
+	if w.run(30); w.leads(1) < 32*2/3 {
+		t.Errorf("after a minute it leads %d shards, and a mean node 32", w.leads(1))
 	}
 }
 
-func TestTheScatterOfBusyNodesLeavesNoneIdle(t *testing.T) {
-	w := delayedWorld(t, 0.8, nil)
-	steady, random := w.delay, rand.New(rand.NewPCG(1, 2))
-	w.delay = func(p wire.Peer) float64 { return steady(p) * (0.6 + 0.8*random.Float64()) }
-	for range 100 {
-		w.run(1)
-		for _, n := range w.Nodes[1:] {
-			if got := w.leads(n.ID); got < 32/2 || got > 32*3/2 {
-				t.Fatalf("at epoch %d %v leads %d shards, and a mean node 32", w.Epoch, n.ID, got)
+// On dense machines with transactions, the delays of like nodes were from half the median to twice it.
+func TestTheScatterOfDelaysMovesNextToNothing(t *testing.T) {
+	for _, usual := range []float64{0.45, 0.65, 0.9} {
+		t.Run(fmt.Sprint(usual), func(t *testing.T) {
+			w := delayedWorld(t, usual, nil)
+			steady, random, scatter := w.delay, rand.New(rand.NewPCG(1, 2)), map[wire.Peer]float64{}
+			w.delay = func(p wire.Peer) float64 {
+				scatter[p] = scatter[p]/2 + random.NormFloat64()/4
+				return steady(p) * math.Exp(scatter[p])
 			}
-		}
+			if w.run(100); w.counts[ledger.Prefer] > 768/6 {
+				t.Errorf("%d of 768 primaries moved in 200 s", w.counts[ledger.Prefer])
+			}
+		})
 	}
 }
 
@@ -70,7 +75,7 @@ func TestALearnerIsSeatedIfItsShardWouldWaitForASlowMember(t *testing.T) {
 		t.Fatalf("the shard has the learners %v, and %d were seated", w.Shard(0).Learners, w.counts[ledger.Swap])
 	}
 	w.delay = func(p wire.Peer) float64 { return 0.3 + float64(oneIf(p == slow)) }
-	if w.run(4); slices.Contains(w.Shard(0).Members, lost) || w.seats(lost) == 0 {
+	if w.run(8); slices.Contains(w.Shard(0).Members, lost) || w.seats(lost) == 0 {
 		t.Errorf("the shard has the members %v, and the lost %v has %d seats left", w.Shard(0).Members, lost, w.seats(lost))
 	}
 }

@@ -129,7 +129,7 @@ type host struct {
 	dead     bool // it is given up
 
 	cores  int
-	delay  float64 // see health.Tracker.Delay
+	delay  float64 // see health.Tracker.Delay; averaged
 	taken  float64 // the share of them that is in use, by anyone
 	room   float64 // the bytes that it can take without running short; negative if it is short already
 	memory float64 // the same for the memory that replicas cannot do without
