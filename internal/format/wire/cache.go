@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"math/rand/v2"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
@@ -15,6 +16,11 @@ const MaxPageWants = 512
 
 // SparesMembers reports whether a shard has so many caches that readers leave its members to its writes, and to supplying those.
 func SparesMembers(caches, members int) bool { return caches >= max(1, 2*members) }
+
+// HomeRank orders a shard's caches. Among neighbours, the one that ranks lowest fetches their pages from the members.
+func HomeRank(shard uint32, cache Peer) uint64 {
+	return rand.NewPCG(uint64(cache), uint64(shard)).Uint64()
+}
 
 // A StateName names one state of a shard. Its Data decides the pages, and the rest says where to find them.
 type StateName struct {

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -90,9 +89,8 @@ func (s *Shard) home(h int) wire.Peer { return s.homeList[h%s.homes()] }
 // cache goes, and a new home has the members send its pages again.
 func homesOf(r *wire.Route) []wire.Peer {
 	homes := make([]wire.Peer, min(maxHomes, len(r.Caches)))
-	rank := func(p wire.Peer) uint64 { return rand.NewPCG(uint64(p), uint64(r.Shard)).Uint64() }
 	for i, p := range r.Caches {
-		if home := &homes[groupAmong(i, len(r.Caches))]; *home == 0 || rank(p) < rank(*home) {
+		if home := &homes[groupAmong(i, len(r.Caches))]; *home == 0 || wire.HomeRank(r.Shard, p) < wire.HomeRank(r.Shard, *home) {
 			*home = p
 		}
 	}

@@ -232,16 +232,21 @@ func (r *round) trimCaches(s *shard, usual usualLoad) (capacity float64) {
 	surplus := len(s.Caches) > 0 && !restarted && (ordinary || !s.heat.Refusing) && need <= max(capacity, keptShare*all)
 	due := surplus && s.calmEpochs >= calmEpochs && need >= steadyShare*slices.Max(s.needs[:])
 	// Those that stay are spread evenly over the list, so that each keeps the keys that it has.
-	members, passed := capacity, 0.0
+	// Of each run it is the likeliest home, or the members would have to send all the pages again.
+	members, passed, kept := capacity, 0.0, wire.Peer(0)
 	for _, p := range s.Caches {
 		h := r.host(p)
 		h.caching, passed = true, passed+r.capacity(h)
 		needless := (capacity-members)*(all-members) >= (need-members)*passed
-		if silent := h.downFor > learnerSilence && !restarted; due && needless || silent || h.unwanted() {
-			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
-		} else {
-			capacity += r.capacity(h)
+		gone := h.downFor > learnerSilence && !restarted || h.unwanted()
+		if !gone && !(due && needless) {
+			capacity, kept = capacity+r.capacity(h), p
+			continue
 		}
+		if !gone && kept != 0 && r.capacity(h) == r.capacity(r.host(kept)) && wire.HomeRank(s.Shard.Shard, p) < wire.HomeRank(s.Shard.Shard, kept) {
+			p, kept = kept, p
+		}
+		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
 	}
 	if s.calmEpochs++; !surplus || due {
 		s.calmEpochs = 0

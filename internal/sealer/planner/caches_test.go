@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -370,5 +371,30 @@ func TestSlowNodesCacheOnlyIfFewOthersAreLeft(t *testing.T) {
 		if caches := w.Shard(number).Caches; len(caches) < 2*overrunGrowth || slices.ContainsFunc(caches, slow) {
 			t.Errorf("shard %d has the caches %v, want many, and no multiple of five", number, caches)
 		}
+	}
+}
+
+func TestTheHomesStayWhenMostCachesGo(t *testing.T) {
+	t.Parallel()
+	const homes = 16
+	w := askedWorld(t, 1, 50_000, 700, 2500)
+	w.run(6)
+	before := w.Shard(0).Caches
+	w.heat = func(p wire.Peer) []wire.Heat {
+		if caches := w.Shard(0).Caches; slices.Contains(caches, p) {
+			return []wire.Heat{{ReadsPerSecond: uint32(6000 / len(caches)), BusyPercent: 100}}
+		}
+		return nil
+	}
+	w.run(3 * calmEpochs)
+	after, stayed := w.Shard(0).Caches, 0
+	for i := range homes {
+		home := slices.MinFunc(before[i*len(before)/homes:(i+1)*len(before)/homes], func(a, b wire.Peer) int {
+			return cmp.Compare(wire.HomeRank(0, a), wire.HomeRank(0, b))
+		})
+		stayed += oneIf(slices.Contains(after, home))
+	}
+	if len(after) > len(before)/4 || stayed < homes*3/4 {
+		t.Errorf("%d of %d caches stayed, and %d of %d homes", len(after), len(before), stayed, homes)
 	}
 }

@@ -247,7 +247,8 @@ func TestTheCachesThatStayAreSpreadOverTheList(t *testing.T) {
 	all := w.Shard(0).Caches
 	w.run(3 * calmEpochs)
 	for i, p := range w.Shard(0).Caches {
-		if at, want := slices.Index(all, p), i*len(all)/len(w.Shard(0).Caches); len(w.Shard(0).Caches) == len(all) || at < want-5 || at > want+5 {
+		share := len(all)/len(w.Shard(0).Caches) + 1 // Its former keys are to be among its new ones.
+		if at, want := slices.Index(all, p), i*len(all)/len(w.Shard(0).Caches); len(w.Shard(0).Caches) == len(all) || at < want-2 || at > want+share+2 {
 			t.Fatalf("cache %d of %d was number %d of %d", i, len(w.Shard(0).Caches), at, len(all))
 		}
 	}
