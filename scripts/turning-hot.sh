@@ -8,12 +8,12 @@
 # Each case has shards of its own. With STALLING_PART, one in so many of the other nodes is stopped for 45% of the time, for up to 60 ms at once.
 # LOADER is the program that sends the loads, by default the same. The nodes have NODE_CORES from FIRST_CORE on, and the
 # sealers and the loads the next LOAD_CORES. With MEMBER_PERCENT, which is under 33, the hot shard's members have the first core to themselves,
-# and each runs only for that share of every 20 ms, as if other shards took the rest. CLIENTS send the hot load. LOGS names a file in which to keep the logs. It needs Linux, curl and jq.
+# and each runs only for that share of every 20 ms, as if other shards took the rest. PARTS processes with CLIENTS each send the hot load. LOGS names a file in which to keep the logs. It needs Linux, curl and jq.
 set -euo pipefail
 program=$(realpath "$1")
 shift
 : "${PORT:=7400}" "${NODES:=12}" "${FIRST_CORE:=0}" "${LOAD_CORES:=12}" "${SHARDS:=48}" "${RECORDS:=200000}" "${RATE:=10000}"
-: "${HOT_RECORDS:=366000}" "${DURATION_S:=16}" "${NODE_CORES:=$NODES}" "${MEMORY:=2GiB}" "${STEP_MS:=250}" "${CLIENTS:=1}"
+: "${HOT_RECORDS:=366000}" "${DURATION_S:=16}" "${NODE_CORES:=$NODES}" "${MEMORY:=2GiB}" "${STEP_MS:=250}" "${CLIENTS:=1}" "${PARTS:=1}"
 last_core=$((FIRST_CORE + NODE_CORES + LOAD_CORES - 1))
 load_cores=$((FIRST_CORE + NODE_CORES))-$last_core work=$(mktemp -d) nodes=() hindrances=()
 stop() {
@@ -52,9 +52,16 @@ for pid in $(pids sealer); do taskset -apc "$load_cores" "$pid" >/dev/null; done
 
 bench=(taskset -c "$load_cores" "${LOADER:-$program}" bench --config "$work/c/client.json" --json --verify 0.01)
 steady=("${bench[@]}" --seed 1 --records "$RECORDS" --sorted --batched)
-hot() { "${bench[@]}" --load hot-shard --records "$HOT_RECORDS" --hex --prefix "$(prefix)" --seed $((round + 1)) "$@"; }
+hot() {
+	local part parts=()
+	for part in $(seq "$PARTS"); do
+		"${bench[@]}" --load hot-shard --records "$HOT_RECORDS" --hex --prefix "$(prefix)" --seed $((round + 1)) --part "$part/$PARTS" "$@" >"$work/hot-$round-$part" &
+		parts+=($!)
+	done
+	wait "${parts[@]}"
+}
 "${steady[@]}" --duration 0 >/dev/null
-for round in $(seq $#); do hot --duration 0 >/dev/null & done
+for round in $(seq $#); do hot --duration 0 & done
 await_jobs
 
 node_urls() { curl -s "http://127.0.0.1:$PORT/v1/map" | jq -r '.nodes[].url // empty'; }
@@ -111,7 +118,7 @@ for case in "$@"; do
 	case ${case#*:} in
 	zipf) flags+=(--zipf) ;;
 	epochs) flags+=(--epochs 10) ;;
-	crowd) flags=(--publishers 200) ;;
+	crowd) flags=(--publishers $((200 / PARTS))) ;;
 	kill | slow | primary | starved) trouble "${case#*:}" & ;;
 	esac
 	if [ -n "${MEMBER_PERCENT:-}" ]; then
@@ -125,19 +132,21 @@ for case in "$@"; do
 		done
 	fi
 	"${steady[@]}" --round $round --rate "$RATE" --start-at $((begin - 2)) --duration $((DURATION_S + 2))s --interval 2s >"$work/steady" &
-	hot --round 1 --rate "${case%:*}" --start-at $begin --duration "${DURATION_S}s" --interval "${STEP_MS}ms" "${flags[@]}" >"$work/hot"
+	hot --round 1 --rate "${case%:*}" --start-at $begin --duration "${DURATION_S}s" --interval "${STEP_MS}ms" "${flags[@]}"
 	caches=$(route | jq '.mirrors | length')
 	await_jobs
 	[ ${#hindrances[@]} = 0 ] || { kill "${hindrances[@]}" && wait "${hindrances[@]}"; } || true
 	hindrances=()
-	jq -cs --arg case "$case" --slurpfile steady "$work/steady" --argjson caches "$caches" --argjson step "$STEP_MS" --argjson steps $((1000 * DURATION_S / STEP_MS)) \
+	for part in "$work/hot-$round"-*; do jq -cs . "$part"; done | jq -cs --arg case "$case" --slurpfile steady "$work/steady" --argjson caches "$caches" --argjson step "$STEP_MS" --argjson steps $((1000 * DURATION_S / STEP_MS)) \
 		--argjson supplied $(($(total cache_supplied_bytes_total) - supplied)) --argjson fetched $(($(total cache_fetched_bytes_total) - fetched)) '
-		(.[:-1][:$steps] | map(if .reads_per_s == 0 then 100 else .late_reads_percent end)) as $late |
+		(map(.[:-1][:$steps]) | transpose) as $all | map(last) as $ends |
+		($all | map(map(if .reads_per_s == 0 then 100 else .late_reads_percent end) | add / length)) as $late |
 		{$case, $caches, within_after_ms: (([range($steps) | select($late[.:. + 1000 / $step] | max <= 1)][0] // $steps) * $step),
 			late_after_4s_percent: ($late[4000 / $step:] | add / length),
-			first_thousands: (.[:2000 / $step] | map(.reads_per_s / 1000 | round) | join(" ")),
+			first_thousands: ($all[:2000 / $step] | map(map(.reads_per_s) | add / 1000 | round) | join(" ")),
 			late_percent: ($late | map(round) | join(" "))} +
-		(last | {worst_2s_read_p99_ms, refused, refused_reads, ack_p99_ms, server_cpu_s, wrong_answers: (.wrong_answers + $steady[-1].wrong_answers)}) +
+		($ends | {worst_2s_read_p99_ms: map(.worst_2s_read_p99_ms) | max, refused: map(.refused) | add, refused_reads: map(.refused_reads) | add, ack_p99_ms: map(.ack_p99_ms) | max,
+			own_late_percent: map(.own_late_percent) | max, server_cpu_s: .[0].server_cpu_s, wrong_answers: (map(.wrong_answers) + [$steady[-1].wrong_answers] | add)}) +
 		{others: ($steady[:-1] | {late_acks_percent: map(.late_acks_percent) | max, late_reads_percent: map(.late_reads_percent) | max}),
-			supplied_mb: ($supplied / 1e6), fetched_mb: ($fetched / 1e6)} | (.. | numbers) |= (. * 10 | round / 10)' "$work/hot"
+			supplied_mb: ($supplied / 1e6), fetched_mb: ($fetched / 1e6)} | (.. | numbers) |= (. * 10 | round / 10)'
 done
