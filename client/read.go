@@ -340,7 +340,7 @@ func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *A
 			}
 			return nil
 		})
-	if shared {
+	if t != nil { // Its shard may get caches while it waits.
 		a.Spares = func(n *remote.Node, kept time.Duration) bool {
 			return c.router.Table().Find(q.Key).Spares(q.Key, n, kept)
 		}

@@ -56,8 +56,8 @@ type roster struct {
 	// fails keeps its place, so that only its own keys move, half of them to each side.
 	wide   bool
 	failed int // of those caches
-	// jammed says that most of them are late together, as they are when they wait for the members. No other would then be
-	// quicker than a key's own, and each read that strayed would give it more to fetch.
+	// jammed says that most of them are late together, as they are when they wait for the members, or may be. No other
+	// would then be quicker than a key's own, and each read that strayed would give it more to fetch.
 	jammed bool
 	// fences cut the keys for the caches. If they are nil, the sample does.
 	fences fences
@@ -194,6 +194,11 @@ func (r *roster) keepsUp(n *remote.Node, at int64) bool {
 // cold reports whether the shard has only just got its caches, or has split.
 func (r *roster) cold(at int64) bool { return r.shares == nil && at < r.warmAt }
 
+// blind reports whether reads go to the caches at random, since neither strips nor a sample divide the keys yet.
+func (r *roster) blind() bool {
+	return r.wide && r.fences == nil && r.of.spreadOf().inUse.Load() == nil
+}
+
 // rosterAt returns the roster of a route that has holders.
 func (r *Route) rosterAt(at int64) *roster {
 	old := r.roster.Load()
@@ -254,6 +259,7 @@ func (r *Route) rosterAt(at int64) *roster {
 		}
 	}
 	fresh.follow(old, at)
+	fresh.jammed = fresh.jammed || fresh.cold(at) && fresh.blind()
 	r.roster.Store(fresh)
 	return fresh
 }
@@ -372,7 +378,7 @@ func (r *Route) Relief(key []byte, epoch httpwire.Optional, from *remote.Node) *
 	strip, holders := roster.stripOf(key), min(reach, len(roster.serving))
 	first, second := roster.pair(key, strip, at)
 	if roster.wide && slices.Contains(roster.members, from) {
-		if roster.fences == nil && r.spreadOf().inUse.Load() == nil && at < roster.warmAt-int64(warmTime-stripsPatience) {
+		if roster.blind() && at < roster.warmAt-int64(warmTime-stripsPatience) {
 			return from
 		}
 		return first
@@ -402,10 +408,13 @@ func (r *Route) Relief(key []byte, epoch httpwire.Optional, from *remote.Node) *
 }
 
 // Divided reports whether the shard is hot, and each of a few holders is asked about a large part of its keys,
-// or most are late.
+// or whether most of its caches are late.
 func (h *History) Divided() bool {
 	roster, at := h.roster.Load(), int64(remote.Now())
-	return at < h.hotUntil.Load() && (roster == nil || !roster.wide || roster.jammed)
+	if roster != nil && roster.wide {
+		return roster.jammed && at < roster.until+int64(leaveTime)
+	}
+	return at < h.hotUntil.Load()
 }
 
 func (h *History) spreadOf() *spread {

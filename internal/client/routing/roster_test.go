@@ -138,6 +138,9 @@ func TestTheBacklogOfACrowdGoesToItsKeysOwners(t *testing.T) {
 			moved := func(key int) int {
 				return slices.Index(r.Holders, r.Relief([]byte{byte(key)}, httpwire.Optional{}, r.Holders[0]))
 			}
+			if !r.Spares([]byte{100}, r.Holders[testMembers], longStall) || !r.Divided() {
+				t.Error("before the strips came, a read was hedged early")
+			}
 			if got := moved(100); got != 0 {
 				t.Errorf("before the strips came, a read moved to holder %d", got)
 			}

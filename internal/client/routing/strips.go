@@ -23,7 +23,7 @@ import (
 
 const (
 	// Strips are asked for again after stripsLife, or after stripsRest if nobody gave any.
-	stripsLife, stripsRest = time.Minute, time.Second
+	stripsLife, stripsRest = time.Minute, 250 * time.Millisecond
 	// A holder may get skewShare of the reads beyond its own, or else half as many again, before strips are given up.
 	skewShare = 0.06
 )
@@ -114,7 +114,7 @@ func (r *Router) wantStrips(route *Route, key []byte) {
 	}
 	q := httpwire.Query{Key: bytes.Clone(key), Local: true}
 	ask := asking.Ask[httpwire.Strips]{
-		Pace: r.asker.SlowPace, Background: true, Blameless: true,
+		Pace: r.asker.SlowPace, Background: true, Vital: true, Blameless: true,
 		Nodes: func(int) []*remote.Node {
 			members, caches := route.Holders[:route.members], route.Holders[route.members:]
 			if len(caches) > 0 {

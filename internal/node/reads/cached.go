@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -285,10 +286,16 @@ func (s *Service) cachedDiff(dst []byte, since, epoch uint64, spans []proof.Span
 	return dst, s.endCachedRead(anyWait, newer, first, err)
 }
 
+const stripsWait = 300 * time.Millisecond
+
 // Strips returns the keys at which those of key's shard start. They must not be changed.
 func (s *Service) Strips(key []byte) ([][]byte, error) {
 	v := s.view.Load()
 	if cached := s.cfg.Cache.ShardOf(key); cached != nil {
+		// All the readers of a new cache ask at once, and would turn to the members.
+		for waited := time.Duration(0); cached.Strips() == nil && waited < stripsWait; waited += giveWayStep {
+			s.cfg.Cache.Sleep(giveWayStep)
+		}
 		if starts := cached.Strips(); starts != nil {
 			return starts, nil
 		}
