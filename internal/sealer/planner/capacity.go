@@ -99,7 +99,10 @@ func (r *round) weighPaces() {
 		now, margin := r.health.Delay(n.Node), doubtMargin*float64(doubt)
 		// Readers would take whatever time a surging node's primaries left, and more caches are on their way.
 		n.Behind = n.Behind && !h.surging && now > max(health.Behind+2*margin, ownFactor*max(medianNow, r.medianDelay))
-		n.SlowProcessor = n.Behind || n.SlowProcessor && !h.surging && (doubt == 0 || h.delay > max(health.Slow+margin, lastingFactor*r.medianDelay))
+		if doubt > 0 { // Helping a peer is then no excuse, since large shards take minutes to copy.
+			n.SlowProcessor = h.delay > max(health.Slow+margin, lastingFactor*r.medianDelay) && now > max(health.Slow, medianNow) && !r.health.Starting(n.Node)
+		}
+		n.SlowProcessor = n.Behind || n.SlowProcessor && !h.surging
 		h.slow = n.SlowProcessor || n.SlowDisk
 		p.pressed, p.unreachable, p.lagging = n.Behind || n.SlowDisk, n.Unreachable, n.Lagging
 		if r.earlier == 0 {

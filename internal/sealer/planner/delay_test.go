@@ -37,6 +37,17 @@ func TestAFullNodeLosesLargeShardsAtOnce(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsSlowWithSendingLargeCopiesIsRelieved(t *testing.T) {
+	slowness := map[wire.Peer]float64{}
+	w := delayedWorld(t, 0.45, slowness)
+	members := w.Shard(w.Node(1).Holds[0]).Members
+	peer := max(members[0], members[1])
+	slowness[1] = 2.1
+	if w.run(12, func() { w.copying[peer] = w.Node(peer).Holds[:30] }); w.delay(1) > 0.65 {
+		t.Errorf("it leads %d shards, and has a delay of %.2f", w.leads(1), w.delay(1))
+	}
+}
+
 // A preload or a start leaves some nodes behind for a moment.
 func TestPrimariesSoonReturnToANodeThatWasOnlyBrieflyBehind(t *testing.T) {
 	slowness := map[wire.Peer]float64{}
