@@ -66,6 +66,8 @@ func (h recoveryHost) Delivering(c *recovery.Copy, since time.Duration, epoch ui
 
 func (h recoveryHost) Provers(c *recovery.Copy) int { return h.n.peers.Provers(h.shard(c)) }
 
+func (h recoveryHost) PeersCheck() bool { return h.n.peers.ManyCheck() }
+
 func (h recoveryHost) MayRepair(c *recovery.Copy) bool {
 	return !h.n.upkeep.Dropping() && !h.n.room.Stuck() && (c.Oversized() || !h.n.room.Declines(h.shard(c)))
 }

@@ -93,7 +93,6 @@ func (n *Node) review() {
 			n.complaints.Complain(s)
 		}
 	}
-	n.recovery.Strain(status.Primaries > 0 && (n.config.Gate.Pressed() || n.config.Gate.Holding()))
 	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.queue.Delay()
 	status.Delay = n.delay.Usual()
 	status.ReadsFailingFor, status.FoldersAside = n.disk.FailingFor(), n.disk.FoldersAside()

@@ -36,6 +36,17 @@ func (ps *Set) Provers(s *shards.Shard) (provers int) {
 	return provers
 }
 
+// ManyCheck reports whether over a quarter of the peers say that they have copies to check, as after a power cut.
+func (ps *Set) ManyCheck() bool {
+	checking := 0
+	for _, p := range ps.ordered {
+		if len(p.Pulse.Unchecked) > 0 && !ps.Silent(p) {
+			checking++
+		}
+	}
+	return checking*4 > len(ps.ordered)
+}
+
 // Vital reports whether s has no quorum without this node's copy.
 //
 // It takes a member that has yet to be heard from to be well, or all shards would be vital at a start.

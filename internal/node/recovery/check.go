@@ -30,9 +30,7 @@ const (
 	// reorderWait is how long the order of the checks stands.
 	reorderWait = 250 * time.Millisecond
 	// No rush lasts beyond rushTime after the start. Checks that take longer may be waiting for the disk, and writes should not.
-	rushTime = 30 * time.Second
-	// A strained node begins one spare piece for each core in strainedGap, which is about 2% of them.
-	strainedGap = 250 * time.Millisecond
+	rushTime = 40 * time.Second
 )
 
 // A check is the way through the pages of one unchecked copy.
@@ -49,18 +47,9 @@ type checkWork struct {
 	running   int
 	// rushed says that, at some time since the first notice, no check has been Vital.
 	rushed bool
-	// While the node is strained, spare pieces wait until spareAt. resting says that one does.
-	strained, resting bool
-	spareAt           time.Duration
 }
 
-// underWay reports whether some check runs, or only waits for its time.
-func (w *checkWork) underWay() bool { return w.running > 0 || w.resting }
-
-// Strain tells whether the node keeps its own writers or readers waiting. Spare checks then leave them nearly all of the cores.
-func (m *Manager) Strain(strained bool) { m.checks.strained = strained }
-
-// Rushing reports whether the node has just started beside its peers, and is checking shards that have yet to get two provers.
+// Rushing reports whether the node has just started beside its peers, and has checks to make that are all Vital for that.
 // That takes a few seconds of the cores. With only what a load leaves of them it takes a minute, and all is late meanwhile.
 // See journal/rushed-start.md.
 func (m *Manager) Rushing() bool { return m.mayRush() && (len(m.checks.due) > 0 || m.Loading()) }
@@ -86,8 +75,9 @@ const (
 	// A copy has this turn and that of its seat. When all nodes start together, a shard's members then begin with
 	// different thirds of their work, and each shard has one prover after the first.
 	turnSeated
-	// With a second prover, reads and primaries can leave a slow one, and the backup that attests may always use aids.
-	turnSecond = 1 << 8
+	// In a rush the other copies follow. While many are unchecked, reads and primaries cannot leave a busy node,
+	// a hot shard's caches have one supplier, and backups may have to do without aids.
+	turnRushed = 1 << 8
 	turnSpare  = 1 << 16
 )
 
@@ -105,8 +95,8 @@ func (m *Manager) turnOf(c *Copy) int {
 	switch provers := m.host.Provers(c); {
 	case provers == 0:
 		return turnSeated + seat
-	case provers == 1 && m.mayRush():
-		return turnSecond + seat
+	case m.mayRush() && (provers == 1 || m.host.PeersCheck()):
+		return turnRushed + seat
 	}
 	// A shard that is handed back brings its readers and its terms, which would slow the other checks.
 	return turnSpare + len(state.Members) - 1 - seat
@@ -133,19 +123,10 @@ func (m *Manager) startChecks() (jobs []Job) {
 		slices.SortStableFunc(w.due, func(a, b *check) int { return a.turn - b.turn })
 		w.reorderAt, w.rushed = now+reorderWait, w.rushed || m.informed && !slices.ContainsFunc(w.due, m.isVital)
 	}
-	w.resting = false
 	for i := 0; i < len(w.due) && w.running <= m.env.Cores(); i++ {
-		k := w.due[i]
-		if k.running || !m.mayCheck(k.copy) {
-			continue
+		if k := w.due[i]; !k.running && m.mayCheck(k.copy) {
+			jobs = append(jobs, m.checkPiece(k)...)
 		}
-		if k.turn >= turnSpare && w.strained {
-			if w.resting = now < w.spareAt; w.resting {
-				break
-			}
-			w.spareAt = now + strainedGap/time.Duration(m.env.Cores())
-		}
-		jobs = append(jobs, m.checkPiece(k)...)
 	}
 	return jobs
 }

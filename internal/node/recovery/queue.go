@@ -46,12 +46,12 @@ func (m *Manager) Loading() bool { return m.queue.loading > 0 }
 
 // Busy reports whether any load, check or repair runs or waits.
 func (m *Manager) Busy() bool {
-	return m.queue.running > 0 || len(m.queue.waiting) > 0 || m.checks.underWay()
+	return m.queue.running > 0 || len(m.queue.waiting) > 0 || m.checks.running > 0
 }
 
 // Starting reports whether any copy is still on its way from the store into service.
 func (m *Manager) Starting() bool {
-	return m.checks.underWay() || slices.ContainsFunc(m.copies, (*Copy).starting)
+	return m.checks.running > 0 || slices.ContainsFunc(m.copies, (*Copy).starting)
 }
 
 // StartedAt returns when the node last loaded a copy, or checked one in a rush or to lead it, if it ever has.

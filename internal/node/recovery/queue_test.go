@@ -18,7 +18,7 @@ type checkRun struct {
 	rushing int // and so many began in a rush
 }
 
-func (f *fake) addUnchecked(states ...wire.ShardState) map[*store.Version]uint32 {
+func (f *fake) runChecks(states ...wire.ShardState) (run checkRun) {
 	shardOf := map[*store.Version]uint32{}
 	for i, state := range states {
 		c, v := f.Add(replica.New(replicaHost{}, self, 1, uint32(i+1))), new(store.Version)
@@ -27,11 +27,6 @@ func (f *fake) addUnchecked(states ...wire.ShardState) map[*store.Version]uint32
 		f.setTrust(c, unchecked)
 		f.setBase(c, &replica.Batch{Computed: replica.Computed{Version: v}}, replica.IDs{})
 	}
-	return shardOf
-}
-
-func (f *fake) runChecks(states ...wire.ShardState) (run checkRun) {
-	shardOf := f.addUnchecked(states...)
 	f.informed = true
 	for _, c := range f.copies {
 		c.List()
@@ -57,16 +52,18 @@ func (f *fake) runChecks(states ...wire.ShardState) (run checkRun) {
 
 func TestTheOrderOfTheChecks(t *testing.T) {
 	for name, test := range map[string]struct {
-		now     time.Duration
-		provers map[uint32]int
-		want    checkRun
+		now        time.Duration
+		peersCheck bool
+		provers    map[uint32]int
+		want       checkRun
 	}{
-		"beside starting peers": {time.Second, map[uint32]int{2: 1, 5: 1, 6: 2}, checkRun{[]uint32{5, 4, 3, 2, 6, 1}, 4, 4}},
-		"when a rush is over":   {rushTime, map[uint32]int{2: 1, 5: 1, 6: 1}, checkRun{[]uint32{5, 4, 3, 6, 2, 1}, 3, 0}},
-		"after a lone restart":  {time.Second, map[uint32]int{2: 2, 3: 2, 4: 2, 5: 2, 6: 2}, checkRun{[]uint32{5, 3, 6, 4, 2, 1}, 1, 1}},
+		"beside starting peers": {time.Second, true, map[uint32]int{2: 1, 5: 1, 6: 2}, checkRun{[]uint32{5, 4, 3, 2, 6, 1}, 5, 5}},
+		"when most have ended":  {time.Second, false, map[uint32]int{2: 1, 5: 1, 6: 2}, checkRun{[]uint32{5, 4, 3, 2, 6, 1}, 4, 4}},
+		"when a rush is over":   {rushTime, true, map[uint32]int{2: 1, 5: 1, 6: 1}, checkRun{[]uint32{5, 4, 3, 6, 2, 1}, 3, 0}},
+		"after a lone restart":  {time.Second, false, map[uint32]int{2: 2, 3: 2, 4: 2, 5: 2, 6: 2}, checkRun{[]uint32{5, 3, 6, 4, 2, 1}, 1, 1}},
 	} {
 		f := newFake(t)
-		f.now, f.provers = test.now, test.provers
+		f.now, f.peersCheck, f.provers = test.now, test.peersCheck, test.provers
 		got := f.runChecks(
 			wire.ShardState{Members: []wire.Peer{2, 3, 4}},
 			wire.ShardState{Members: []wire.Peer{self, 2, 3}},
@@ -89,25 +86,6 @@ func TestANodeThatLeadsNothingIsStartingForAsLongAsItsPeers(t *testing.T) {
 	f.runChecks(backup, backup, backup)
 	if at, _ := f.StartedAt(); at != f.now {
 		t.Errorf("its start ended at %v, and its checks at %v", at, f.now)
-	}
-}
-
-func TestAStrainedNodeSpacesItsSpareChecksButEndsThem(t *testing.T) {
-	f := newFake(t)
-	f.provers = map[uint32]int{1: 2, 2: 2, 3: 2}
-	f.Strain(true)
-	backup := wire.ShardState{Members: []wire.Peer{2, self, 3}, Primary: 2}
-	f.addUnchecked(backup, backup, backup)
-	f.checkSome = func(*store.Version, []byte, int) ([]byte, error) { return nil, nil }
-	for left := 2; left >= 0; left-- {
-		jobs := f.Start()
-		if len(jobs) != 1 {
-			t.Fatalf("%d pieces began together", len(jobs))
-		}
-		if jobs[0].Work(); len(jobs[0].Done()) > 0 || f.Starting() != (left > 0) {
-			t.Fatalf("with %d checks left, one began at once, or it is starting: %v", left, f.Starting())
-		}
-		f.now += strainedGap
 	}
 }
 

@@ -43,6 +43,8 @@ type Host interface {
 	Delivering(c *Copy, since time.Duration, epoch uint64) bool
 	// Provers returns how many other members are known to serve the shard.
 	Provers(c *Copy) int
+	// PeersCheck reports whether many of the node's peers have copies to check too.
+	PeersCheck() bool
 	// MayRepair reports whether the node has the room for a repair of c.
 	MayRepair(c *Copy) bool
 	// Reserve begins to count the memory that fetching a cut of c takes.

@@ -21,8 +21,9 @@ const self wire.Peer = 1
 
 // A fake is a node with one copy, of shard 0. A call of any method that it lacks panics.
 type fake struct {
-	vital   bool
-	provers map[uint32]int // by shard
+	vital      bool
+	provers    map[uint32]int // by shard
+	peersCheck bool
 	Host
 	Index
 	*Manager
@@ -62,6 +63,7 @@ func (f *fake) Vital(*Copy) bool                             { return f.vital }
 func (f *fake) Sources(*Copy) []Source                       { return nil }
 func (f *fake) Delivering(*Copy, time.Duration, uint64) bool { return f.delivering }
 func (f *fake) Provers(c *Copy) int                          { return f.provers[c.Shard()] }
+func (f *fake) PeersCheck() bool                             { return f.peersCheck }
 func (f *fake) Opened(*Copy)                                 { f.open = true }
 func (f *fake) MayRepair(*Copy) bool                         { return !f.full }
 func (f *fake) Reserve(*Copy) Reservation                    { return unlimited{} }

@@ -94,7 +94,7 @@ func (m *Manager) filled(c *Copy) wire.EpochSet {
 // power cut all epochs seem scarce, and it is those checks that show them not to be.
 func (m *Manager) askScarce() []Job {
 	w, now, interval := &m.window, m.env.Now(), m.config.Settings.EpochInterval
-	if w.asking || now < w.askAt || !m.informed || m.checks.underWay() {
+	if w.asking || now < w.askAt || !m.informed || m.checks.running > 0 {
 		return nil
 	}
 	told := w.gapped
