@@ -837,7 +837,7 @@ guard "an archive's check of a page list" internal/archivist TestNothingFalseIsS
 	internal/archivist/pull.go 'data[0] != c.Data' 'len(data) == 0'
 
 guard "an archive's check of pages" internal/archivist TestNothingFalseIsStored \
-	internal/archivist/volume/writer.go 'wrong = append(wrong, i)' ''
+	internal/archivist/volume/check.go 'c.failed = append(c.failed, p.index)' ''
 
 guard "the undoing of an archive's failed attempt" internal/archivist TestNothingFalseIsStored \
 	internal/archivist/records.go '(c.begun || p.resumed)' 'false'
@@ -846,7 +846,7 @@ guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingR
 	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'
 
 guard "the objects of an epoch that is reported" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
-	internal/archivist/volume/writer.go 'err = w.export(&w.exporter, lists)' ''
+	internal/archivist/volume/writer.go 'err = w.export(&w.exporter, k)' '_ = k'
 
 guard "the reading back of an object" internal/archivist TestARealBucketsFaultsCostOnlyTime \
 	internal/archivist/objects/shelf.go '_, err := Read(ctx, store, path)' 'var err error'

@@ -303,7 +303,8 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 	if err == nil {
 		// A crash before this leaves the epoch only in the index, and Export finds that.
 		w.exporter.lists = w.lists
-		err = w.export(&w.exporter, known{lists, w.exporter.tableAfter(shards, allTops, changed), w.staged.rowsOf(changed)})
+		k := known{lists, w.exporter.tableAfter(shards, allTops, changed), w.staged.rowsOf(changed)}
+		err = w.export(&w.exporter, k)
 	}
 	if err != nil {
 		return err
