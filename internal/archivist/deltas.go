@@ -3,6 +3,7 @@ package archivist
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,21 +15,42 @@ import (
 // This file asks a node for the changes of many shards at once, since a request costs it more than a few dozen records do.
 // What comes gets the usual checks. A shard for which nothing comes, or something false, is then asked for alone.
 
-// A node that has yet to store a cut is asked soonTries times in one pause.
-const soonTries = 4
+const (
+	// A node that has yet to store a cut is asked soonTries times in one pause.
+	soonTries = 4
+	// Then the next source is, for up to soonTurns in all. A busy node stores a cut up to a second after its seal.
+	soonTurns = 4
+)
 
-// withDeltas passes on each change, with its delta if the first of its sources gives that. next may be called concurrently, and may wait.
+// withDeltas passes on each change, with its delta if a node gives that. next may be called concurrently, and may wait.
 func (p *puller) withDeltas(ctx context.Context, changes []*change, atOnce int, next func(*change)) {
+	for turn := 0; len(changes) > 0; turn++ {
+		changes = p.askInTurn(ctx, turn, changes, atOnce, next)
+	}
+}
+
+// nodeFor returns whom to ask for c's delta in a turn, or zero. Only the first turn asks one that has failed lately.
+func (p *puller) nodeFor(c *change, turn int) wire.Peer {
+	all := p.peers.inTurn(c.sources)
+	if len(all) == 0 || all[0].IsArchive() || turn == soonTurns || c.list != nil || !c.continues() || p.inArrears != nil && p.inArrears(c.Lo, c.Hi) {
+		return 0
+	}
+	others := slices.DeleteFunc(all[1:], func(peer wire.Peer) bool { return peer.IsArchive() || !p.peers.avoided(peer).IsZero() })
+	return all[turn%(1+len(others))]
+}
+
+// askInTurn returns the changes whose nodes have yet to store them, and passes on the others.
+func (p *puller) askInTurn(ctx context.Context, turn int, changes []*change, atOnce int, next func(*change)) (soon []*change) {
 	var alone []*change
 	byNode := map[wire.Peer][]*change{}
 	for _, c := range changes {
-		if first := p.peers.inTurn(c.sources); len(first) == 0 || first[0].IsArchive() || c.list != nil || !c.continues() ||
-			p.inArrears != nil && p.inArrears(c.Lo, c.Hi) {
+		if node := p.nodeFor(c, turn); node == 0 {
 			alone = append(alone, c)
 		} else {
-			byNode[first[0]] = append(byNode[first[0]], c)
+			byNode[node] = append(byNode[node], c)
 		}
 	}
+	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
 	// Each node's first request comes before any second, so that a silent one takes few of the turns.
@@ -39,7 +61,10 @@ func (p *puller) withDeltas(ctx context.Context, changes []*change, atOnce int, 
 				delete(byNode, node)
 			}
 			asking.Go(func() error {
-				p.askDeltas(ctx, node, some, next)
+				left := p.askDeltas(ctx, turn, node, some, next)
+				mu.Lock()
+				defer mu.Unlock()
+				soon = append(soon, left...)
 				return nil
 			})
 		}
@@ -48,10 +73,12 @@ func (p *puller) withDeltas(ctx context.Context, changes []*change, atOnce int, 
 		next(c)
 	}
 	_ = asking.Wait() // None fails.
+	return soon
 }
 
-func (p *puller) askDeltas(ctx context.Context, node wire.Peer, left []*change, next func(*change)) {
-	for until := time.Now().Add(p.pause()); len(left) > 0 && ctx.Err() == nil && p.peers.inTurn(left[0].sources)[0] == node; {
+// askDeltas returns the changes that the node has not stored within a pause.
+func (p *puller) askDeltas(ctx context.Context, turn int, node wire.Peer, left []*change, next func(*change)) (late []*change) {
+	for until := time.Now().Add(p.pause()); len(left) > 0 && ctx.Err() == nil && p.nodeFor(left[0], turn) == node; {
 		request := new(wire.DeltasRequest)
 		for _, c := range left {
 			request.Pulls = append(request.Pulls, p.pullOf(c, true))
@@ -69,6 +96,8 @@ func (p *puller) askDeltas(ctx context.Context, node wire.Peer, left []*change, 
 		for i := range reply.All {
 			if c, delta := left[i], &reply.All[i]; delta.Soon && time.Now().Before(until) {
 				soon = append(soon, c)
+			} else if delta.Soon {
+				late = append(late, c)
 			} else {
 				c.delta, c.lister = delta, node
 				next(c)
@@ -81,6 +110,7 @@ func (p *puller) askDeltas(ctx context.Context, node wire.Peer, left []*change, 
 	for _, c := range left {
 		next(c)
 	}
+	return late
 }
 
 // takeEdits reports whether c's delta has given it a list. If not, it drops the delta.
@@ -104,5 +134,6 @@ func (p *puller) takeHints(c *change, indexes []int) (bool, error) {
 		return false, nil
 	}
 	p.countPulled(c.delta.Written)
+	c.begun = true
 	return true, p.writer.Write(c.delta.Written)
 }

@@ -422,3 +422,34 @@ func TestAVolumeWhoseRowsAreLiveIsNotCopied(t *testing.T) {
 		return m.Stats().Volumes > 1
 	})
 }
+
+func TestCutsThatOneNodeHasYetToStoreComeTogetherFromAnother(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, readstest.Options{})
+	m := w.join(wire.KeyRange{}).start()
+	w.seal()
+	m.keeps(0, 1)
+	var slow atomic.Uint64 // the first node to be asked
+	var together atomic.Int64
+	w.setTamper(func(from wire.Peer, _, reply wire.Message) (wire.Message, error) {
+		if deltas, ok := reply.(*wire.Deltas); ok {
+			slow.CompareAndSwap(0, uint64(from))
+			for i := range deltas.All {
+				if uint64(from) == slow.Load() {
+					deltas.All[i] = wire.Delta{Soon: true}
+				} else if len(deltas.All[i].Written) > 0 {
+					together.Add(1)
+				}
+			}
+		}
+		return reply, nil
+	})
+	const epochs = 5
+	for n := range epochs {
+		w.seal(wire.Write{Key: []byte("a"), Value: []byte{byte(n)}})
+	}
+	m.keeps(0, w.epoch())
+	if m.proves(0, w.epoch()); together.Load() < epochs {
+		t.Errorf("%d cuts of %d came as deltas", together.Load(), epochs)
+	}
+}

@@ -29,7 +29,7 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 		}
 	}
 	wrong := c.list.Unlike(c.older)
-	if c.begun = true; c.before != nil {
+	if c.before != nil {
 		wrong, err = p.fetchHints(ctx, c, wrong)
 	} else {
 		wrong, err = p.writer.Check(c.list, c.older, wrong)
@@ -169,6 +169,7 @@ func (p *puller) records(ctx context.Context, peer wire.Peer, c *change, t *tran
 			done, parts = done[:1], [][]wire.Written{reply.Written} // Hints need no range, and go in one batch.
 		}
 		for i := range done {
+			c.begun = true
 			if err := t.store(done[i], parts[i]); err != nil {
 				return own(err)
 			}
