@@ -40,11 +40,12 @@ type Planner struct {
 
 	first, last   uint64 // the run of epochs that it has planned for, with no long gap
 	lastUnixMilli int64
-	previous      uint64  // the epoch of the plan before the last
-	beat          uint64  // rises by one with each beat
-	earlier       int     // its plans in that run before the last, which interim seals do not hasten
-	trends        []trend // by shard number; nil before the first plan
-	paces         []pace  // by node number
+	previous      uint64    // the epoch of the plan before the last
+	beat          uint64    // rises by one with each beat
+	earlier       int       // its plans in that run before the last, which interim seals do not hasten
+	trends        []trend   // by shard number; nil before the first plan
+	paces         []pace    // by node number
+	splitDebts    []float64 // by node number, in writes; see paySplits
 	latest        *round
 
 	peerSlack int // added to the limits on peers

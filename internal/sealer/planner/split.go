@@ -15,6 +15,10 @@ const (
 	maxSplits = 32
 	// A node has nominalSplits under way for shards that have just the records that their slots are meant for.
 	nominalSplits = 7
+	// A node with a delay of busyDelay or more splits only splitsPerWrite records of those for each write that it takes.
+	busyDelay, splitsPerWrite = 0.25, 4
+	// Pages are about usualFill full when the slots run out.
+	usualFill = 0.65
 	// A shard is full when all but one in slackShare of its slots are used.
 	slackShare = 8
 	// A full shard that is not seen to grow is left alone, unless it has overfullPages
@@ -44,6 +48,7 @@ func (r *round) planSplits() {
 		onlyFull bool
 	}
 	var claims []claim
+	r.paySplits()
 	underWay := map[wire.Peer]int{}
 	count := func(s *shard) {
 		for _, p := range s.Members {
@@ -78,8 +83,17 @@ func (r *round) planSplits() {
 			r.starved = true
 			continue
 		}
-		if c.onlyFull && slices.ContainsFunc(c.Members, func(p wire.Peer) bool { return underWay[p] >= r.splitsAtOnce(c.shard) }) {
+		price := r.splitPrice(c.shard)
+		waits := func(p wire.Peer) bool {
+			return underWay[p] >= r.splitsAtOnce(c.shard) || r.splitDebts[p.Number()] >= price
+		}
+		if c.onlyFull && slices.ContainsFunc(c.Members, waits) {
 			continue
+		}
+		for _, p := range c.Members {
+			if r.host(p).delay >= busyDelay {
+				r.splitDebts[p.Number()] += price
+			}
 		}
 		r.propose(c.shard, ledger.Change{Kind: ledger.ReserveSplit})
 		count(c.shard)
@@ -94,6 +108,29 @@ func (r *round) planSplits() {
 func (r *round) splitsAtOnce(s *shard) int {
 	size := float64(s.records) / float64(r.slots*r.pageRecords)
 	return 1 + int(min((nominalSplits-1)*size*size*size, maxSplits))
+}
+
+// splitPrice returns for how many writes a busy member should wait after the split of s.
+//
+// In the long run a node has to split two records for each that it gains, which costs a tenth of its time. Shards that fill
+// together would have it do all that in a fifth of the time in which they double, and leave the writes too little.
+func (r *round) splitPrice(s *shard) float64 {
+	size := max(usualFill, float64(s.records)/float64(r.slots*r.pageRecords))
+	return float64(s.records) / (splitsPerWrite * size * size)
+}
+
+// paySplits takes a beat's writes off each node's debt. A node that has time to spare owes nothing.
+func (r *round) paySplits() {
+	r.splitDebts = append(r.splitDebts, make([]float64, max(0, len(r.hosts)-len(r.splitDebts)))...)
+	for _, s := range r.shards {
+		for _, p := range s.Members {
+			if debt := &r.splitDebts[p.Number()]; r.host(p).delay < busyDelay {
+				*debt = 0
+			} else {
+				*debt = max(0, *debt-s.writes*r.interval.Seconds())
+			}
+		}
+	}
 }
 
 func (r *round) awaitSplit(s *shard) {

@@ -38,3 +38,29 @@ func TestShardsThatFillTogetherTakeTurnsToSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyNodesSpreadTheirSplitsOverTheGrowth(t *testing.T) {
+	const shards, nominal = 24, testSlots * testPage
+	// beatsFor returns how long all shards take to split, if each grows by a hundredth of its slots' records in a beat.
+	beatsFor := func(delay float64) (beats int) {
+		w := newWorld(t, 3, shards)
+		w.delay = func(wire.Peer) float64 { return delay }
+		for i := range shards {
+			w.loads[i] = wire.Load{Records: nominal * 6 / 10, SlotsUsed: testSlots, Writes: nominal / 100}
+		}
+		for ; w.counts[ledger.ReserveSplit] < shards && beats < 1000; beats++ {
+			w.run(1, func() {
+				for i := range shards {
+					if w.loads[i].Records += w.loads[i].Writes; w.Shard(uint32(i)).SplitEpoch != 0 {
+						w.loads[i].SlotsUsed = testSlots / 2
+					}
+				}
+			})
+		}
+		return beats
+	}
+	// After 60 beats they would have doubled.
+	if idle, busy := beatsFor(0.05), beatsFor(0.5); idle > 20 || busy < 30 || busy > 60 {
+		t.Errorf("idle nodes took %d beats and busy ones %d; want up to 20, and 30 to 60", idle, busy)
+	}
+}
