@@ -18,6 +18,8 @@ const (
 	JobWrites = 768
 	// A shard is ahead of others in the queue by headStart for each rank of its Stake.
 	headStart = 250 * time.Millisecond
+	// Once the node's delay is duePercent of a gap, jobs with such shards no longer yield to reads.
+	duePercent = 50
 	// maxYield is for how long spare work gives way to what a seal needs, outside a round.
 	maxYield = 1200 * time.Millisecond
 )
@@ -169,12 +171,15 @@ type job[T any] struct {
 	// waited is the longest that one was in the queue. Timed is false if all are replays or take long.
 	waited time.Duration
 	timed  bool
+	// atStake says that some shard would lose more than time by missing the seal.
+	atStake bool
 }
 
 // plan adds to j the work of a shard that has left its queue, or releases it if it has none.
 func (q *Queue[T]) plan(j *job[T], s *shards.Shard) {
 	if task, writes := q.work.Plan(s); writes > 0 {
 		j.shards, j.tasks, j.writes = append(j.shards, s), append(j.tasks, task), j.writes+writes
+		j.atStake = j.atStake || s.Stake() > 0
 	} else {
 		q.release(s)
 	}
@@ -189,6 +194,8 @@ func (q *Queue[T]) run(env machine.Env, running *int, j job[T]) {
 	class, began := machine.Batch, env.Now()
 	if j.writes < briefWrites && q.lastTook < briefTime {
 		class = machine.Brief
+	} else if j.timed && j.atStake && q.delay.Usual() >= q.delay.gap*duePercent/100 {
+		class = machine.Due
 	}
 	if j.timed {
 		q.oldest = append(q.oldest, began-j.waited)

@@ -10,9 +10,7 @@ import (
 
 const (
 	// The work of a round with offers is to be done by offeredPercent of its gap. Little of it is left from storePercent on.
-	offeredPercent, storePercent = 90, 70
-	// It takes its shards in hastePercent of the time for that work, since some of it comes only after the offers.
-	hastePercent = 75
+	offeredPercent, storePercent = 95, 75
 	// Writes that have given way get owedPercent of the next gap in any case.
 	owedPercent = 20
 )
@@ -33,8 +31,8 @@ func (r *Rounds[S]) ExpectOffers(work, bytes int) { r.offers.work, r.offers.byte
 // Paced reports whether the shard is to keep its parts until its turn, which is yet to come in this round.
 func (in *Intake) Paced() bool { return in.paced }
 
-// Hastened returns how long the round would have been without its offers, or zero if it paces none.
-func (r *Rounds[S]) Hastened() time.Duration {
+// Needed returns how long the round would be if no last call could cut it short, or zero if none can.
+func (r *Rounds[S]) Needed() time.Duration {
 	if !r.offers.paced {
 		return 0
 	}
@@ -67,7 +65,7 @@ func (r *Rounds[S]) plainBacklog() time.Duration {
 func (r *Rounds[S]) paceOffers() {
 	writes := r.speed.timeFor(r.openBytes)
 	if r.offers.paced = r.parts && r.spread > 0 && writes > r.offersTime(); r.offers.paced {
-		r.offers.plainSpread, r.spread = r.spread, (writes+r.offersTime())*hastePercent/100
+		r.offers.plainSpread, r.spread = r.spread, writes+r.offersTime()
 	}
 	for _, w := range r.queue {
 		w.paced = r.offers.paced && w.Offers

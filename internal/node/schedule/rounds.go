@@ -71,7 +71,7 @@ func (sc *Schedule) Tick() {
 func (sc *Schedule) enter(phase pace.Phase) {
 	if phase == pace.Closing {
 		if sc.roundAt = sc.env.Now(); sc.lasted != nil {
-			sc.lasted(sc.rounds.Hastened())
+			sc.lasted(sc.rounds.Needed())
 		}
 		sc.parts.ReportBacklog()
 	}

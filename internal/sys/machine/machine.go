@@ -64,6 +64,8 @@ const (
 	// Brief jobs are Batch ones of under a millisecond or so. A real process runs them as it does
 	// Urgent ones, since a turn and a thread of their own would add a fifth to their cost.
 	Brief
+	// Due jobs are Batch ones that a seal is about to miss. They share the core equally with reads.
+	Due
 )
 
 // ClassFor returns the class of a job that goes through so many bytes of writes.

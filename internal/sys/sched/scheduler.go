@@ -91,10 +91,13 @@ func (s *Scheduler) Go(class machine.Class, work func()) {
 }
 
 func (s *Scheduler) newJob(class machine.Class, work func()) *job {
-	j := &job{Turn: Turn{Class: class}}
+	j, due := &job{Turn: Turn{Class: class}}, class == machine.Due
+	if due {
+		j.Class = machine.Batch
+	}
 	j.Start = func() {
 		pool := s.yielding
-		if j.at = j.began; s.turns.Overdue() && !s.gate.squeezed(j.at) {
+		if j.at = j.began; (due || s.turns.Overdue()) && !s.gate.squeezed(j.at) {
 			pool = s.plain
 		}
 		pool.Go(func() { s.run(j, work) })

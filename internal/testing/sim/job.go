@@ -30,7 +30,7 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	if b.ended.Load() {
 		return
 	}
-	if class == machine.Brief {
+	if class == machine.Brief || class == machine.Due {
 		class = machine.Batch
 	}
 	w := b.world
