@@ -5,20 +5,25 @@
 #   scripts/recovery.sh [LOAD[=PEAK]...]
 #
 # The loads are plain, transactions, history and mixed. Each runs at 70% of its peak, in keys a
-# second, which is measured first unless it is given. TRIGGERS names some of restart, burst, pause,
-# loss and leader, and REPEATS says how often. Each cell gets a line of JSON.
+# second, which is measured first unless it is given. TRIGGERS names some of restart, burst, overload,
+# pause, loss and leader, and REPEATS says how often. Each cell gets a line of JSON.
 #
 # A cell passes if, from 60 to 80 s after its trigger has ended, 99% of the requests meet their
 # limits and no shard fails over. No node may be banned, and no answer wrong, at any time. On a
 # machine too noisy to time reads, KINDS=acks leaves out their limits, but not their refusals.
+# An overload is three times the peak for a minute, and then half of it. Its cell also needs 90% of the
+# peak to be sealed in the overload's last 20 s, and is judged from 15 s after it.
 # If no rate from FROM up keeps the limits there, raise PEAK_LATE_PERCENT. That only makes the loads heavier.
 #
+# SERVER_CORES and LOAD_CORES keep the two apart, or an overload's senders would take the servers' time.
 # PROGRAM, NODES, SHARDS, MEMORY and PORT choose the cluster. KEEP names a folder for the reports and
 # logs. A restart finds the file cache cold unless TMPDIR is in memory.
 set -euo pipefail
-: "${TRIGGERS:=restart burst pause loss leader}" "${REPEATS:=1}" "${KINDS:=acks reads old_reads ranges}"
+: "${TRIGGERS:=restart burst overload pause loss leader}" "${REPEATS:=1}" "${KINDS:=acks reads old_reads ranges}"
 : "${NODES:=10}" "${SHARDS:=64}" "${MEMORY:=768MiB}" "${PORT:=7400}" "${FROM:=2000}" "${PEAK_LATE_PERCENT:=1}"
-warm_up=15 grace=60 judged=20
+own_cores=$(taskset -pc $$ | awk '{ print $NF }')
+on_server_cores=(taskset -c "${SERVER_CORES:-$own_cores}")
+warm_up=15 grace=60 overload_grace=15 judged=20
 
 work=$(mktemp -d)
 cluster=$work/cluster servers=() senders=()
@@ -33,7 +38,7 @@ if [ -z "${PROGRAM:-}" ]; then
 	PROGRAM=$work/shardroot
 	CGO_ENABLED=0 go build -C "$(dirname "$0")/.." -o "$PROGRAM" ./cmd/shardroot
 fi
-shardroot=("$PROGRAM" --config "$cluster/client.json" --json)
+shardroot=(taskset -c "${LOAD_CORES:-$own_cores}" "$PROGRAM" --config "$cluster/client.json" --json)
 
 # A quarter of the shards are for the keys whose history is kept, and the rest for random ones.
 seq -f 'kept/%05.0f' 0 19999 >"$work/names"
@@ -81,7 +86,7 @@ finish() {
 # start LOAD makes a cluster, and preloads it. With fewer pages than an epoch has keys, one conflict would drop most transactions.
 start() {
 	: >"$work/dev.out"
-	"$PROGRAM" dev --dir "$cluster" --port "$PORT" --nodes "$NODES" --shards "$SHARDS" --max-shards "$SHARDS" --no-merges \
+	"${on_server_cores[@]}" "$PROGRAM" dev --dir "$cluster" --port "$PORT" --nodes "$NODES" --shards "$SHARDS" --max-shards "$SHARDS" --no-merges \
 		--shard-numbers $((SHARDS * 3 / 2)) --slots 1024 --page-records 4 \
 		--cores 1 --memory "$MEMORY" --replace-after 20s --hex --sample "$work/sample" >"$work/dev.out" 2>&1 &
 	servers+=($!)
@@ -123,7 +128,7 @@ some_nodes() { processes "map(select(.role == \"node\"))[:$(((NODES + $1 / 2) / 
 logged() { processes '.[] | select(.role == "sealer").log' | xargs -d '\n' cat | grep -cE "$1" || true; }
 sleep_until() { sleep $(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0)); }
 
-declare -A trigger_seconds=([restart]=5 [burst]=20 [pause]=10 [loss]=0 [leader]=0)
+declare -A trigger_seconds=([restart]=5 [burst]=20 [overload]=60 [pause]=10 [loss]=0 [leader]=0)
 
 # pull TRIGGER END has a trigger last until that time.
 pull() {
@@ -135,7 +140,7 @@ pull() {
 		sleep_until "$2"
 		for i in $(processes 'keys[]'); do
 			mapfile -t command < <(processes ".[$i].command[]")
-			"${command[@]}" >>"$(processes ".[$i].log")" 2>&1 &
+			"${on_server_cores[@]}" "${command[@]}" >>"$(processes ".[$i].log")" 2>&1 &
 			servers+=($!)
 		done
 		;;
@@ -155,12 +160,17 @@ between() { jq -c "select((has(\"started_at\") | not) and .seconds > $1 and .sec
 # cell LOAD TRIGGER prints the line of one run.
 cell() {
 	local rate=$((peak * 70 / 100)) ended=$((warm_up + trigger_seconds[$2])) began failovers checked=true
-	local from=$((ended + grace)) until=$((ended + grace + judged))
+	local from=$((ended + grace)) more=0 held=null
+	case $2 in
+	burst) more=$((2 * rate)) ;;
+	overload) rate=$((peak / 2)) more=$((peak * 5 / 2)) from=$((ended + overload_grace)) ;;
+	esac
+	local until=$((from + judged))
 	start "$1"
-	if [ "$2" = burst ]; then send burst "$1" 1000 --duration 0 && finish; fi
+	if ((more > 0)); then send burst "$1" 1000 --duration 0 && finish; fi
 	began=$((EPOCHSECONDS + 4))
 	send load "$1" "$rate" --round 1 --start-at "$began" --duration $((until + 1))s --interval 5s
-	[ "$2" != burst ] || send burst "$1" $((2 * rate)) --round 1 --start-at $((began + warm_up)) --duration "${trigger_seconds[burst]}s"
+	((more == 0)) || send burst "$1" "$more" --round 1 --start-at $((began + warm_up)) --duration "${trigger_seconds[$2]}s" --interval 5s
 	sleep_until $((began + warm_up))
 	pull "$2" $((began + ended))
 	sleep_until $((began + from))
@@ -170,14 +180,20 @@ cell() {
 	finish || checked=false
 
 	local reports=("$work"/load-*.jsonl)
-	jq -cn --arg load "$1" --arg trigger "$2" --argjson rate "$rate" --argjson checked "$checked" --argjson failovers "$failovers" \
+	if [ "$2" = overload ]; then
+		held=$({
+			between $((ended - judged)) "$ended" "${reports[@]}"
+			between $((ended - warm_up - judged)) $((ended - warm_up)) "$work"/burst-*.jsonl
+		} | jq -s "(map(.sealed_per_s + .superseded_per_s) | add // 0) * 5 * 100 / $((peak * judged)) | round")
+	fi
+	jq -cn --argjson held "$held" --arg load "$1" --arg trigger "$2" --argjson rate "$rate" --argjson checked "$checked" --argjson failovers "$failovers" \
 		--argjson before "$(between 5 "$warm_up" "${reports[@]}" | late_percent)" \
 		--argjson after "$(for file in "${reports[@]}"; do between "$from" "$until" "$file" | late_percent; done | jq -s max)" \
 		--argjson answered "$(between "$from" "$until" "${reports[@]}" | jq -s "(map(.timed.acks.count) | add // 0) * 100 / $((rate * judged)) | round")" \
 		--argjson wrong "$(jq -s 'map(select(has("started_at")).wrong_answers) | add' "$work"/*.jsonl)" \
 		--argjson bans "$(logged 'loses the shard|ignores a write')" '{
-			$load, $trigger, $rate, late_before_percent: $before, late_after_percent: $after, answered_percent: $answered, $failovers, $bans, $wrong, $checked,
-			passed: ($checked and $after <= 1 and $answered >= 85 and $failovers + $bans + $wrong == 0)
+			$load, $trigger, $rate, late_before_percent: $before, late_after_percent: $after, answered_percent: $answered, sealed_in_overload_percent: $held, $failovers, $bans, $wrong, $checked,
+			passed: ($checked and $after <= 1 and $answered >= 85 and ($held // 100) >= 90 and $failovers + $bans + $wrong == 0)
 		}' | tee -a "$work/table"
 	if [ -n "${KEEP:-}" ]; then
 		mkdir -p "$KEEP/$1-$2-$began"
@@ -188,7 +204,7 @@ cell() {
 }
 
 (($# > 0)) || set -- plain transactions history mixed
-for trigger in $TRIGGERS; do : "${trigger_seconds[$trigger]?is no trigger; want restart, burst, pause, loss or leader}"; done
+for trigger in $TRIGGERS; do : "${trigger_seconds[$trigger]?is no trigger; want restart, burst, overload, pause, loss or leader}"; done
 for load; do streams "${load%=*}" >/dev/null; done
 for load; do
 	if [[ $load == *=* ]]; then peak=${load#*=}; else measure_peak "$load"; fi
