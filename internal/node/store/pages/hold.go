@@ -56,7 +56,7 @@ func (s *Memory) Hold(all []*Held) {
 		b := s.newApplication(w.Of, w.Of.Seq())
 		w.Held.pages = make(map[uint32]cachedPage, len(w.pages))
 		for _, i := range w.pages {
-			if d := newDraft(w.Of, i); room > 0 && b.readPage(&w.from, &d, reader.Stretches(number)) == nil && !d.present {
+			if d := newDraft(w.Of, i); room > 0 && b.readPage(&w.from, &d, reader.Stretches(number)) == nil {
 				w.Held.pages[d.slot] = cachedPage{digest: d.digest, entries: slices.Clone(d.entries), count: d.count}
 				room -= int64(len(d.entries))
 			}
