@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -66,10 +67,29 @@ func (r *Rounds[S]) paceOffers() {
 	writes := r.speed.timeFor(r.openBytes)
 	if r.offers.paced = r.parts && r.spread > 0 && writes > r.offersTime(); r.offers.paced {
 		r.offers.plainSpread, r.spread = r.spread, writes+r.offersTime()
+		r.gatherRoutes()
 	}
 	for _, w := range r.queue {
 		w.paced = r.offers.paced && w.Offers
 	}
+}
+
+// gatherRoutes has each route's shards follow its oldest. Each step then sends to two backups, and not to all of them.
+// The routes keep their order from round to round, so the writes that a last call leaves are the youngest.
+func (r *Rounds[S]) gatherRoutes() {
+	places := map[uint64]int{}
+	for _, w := range r.queue {
+		if _, known := places[w.Route]; !known {
+			places[w.Route] = len(places)
+		}
+	}
+	place := func(w waiting[S]) int {
+		if w.left {
+			return -1
+		}
+		return places[w.Route]
+	}
+	slices.SortStableFunc(r.queue, func(a, b waiting[S]) int { return cmp.Compare(place(a), place(b)) })
 }
 
 // runsOut reports whether another step of writes would leave the remaining offers too little time.

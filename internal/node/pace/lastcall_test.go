@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,21 @@ func TestWritesGiveWayToOffersWhenARoundRunsOutOfTimeAndThenGoFirst(t *testing.T
 		if turn.shard != left[i] || turn.Turn != InRound {
 			t.Errorf("turn %d of the next round is %+v, want the writes of shard %d", i, turn, left[i])
 		}
+	}
+}
+
+func TestARoundWithOffersTakesTheShardsOfEachRouteTogether(t *testing.T) {
+	const routes = 5
+	o := newOffering(2000, 250)
+	for s := range o.intakes {
+		o.intakes[s].Route = uint64(routes - s%routes)
+	}
+	var order []int
+	for _, turn := range o.round(0) {
+		order = append(order, turn.shard%routes)
+	}
+	if order = slices.Compact(order); !slices.Equal(order, []int{0, 1, 2, 3, 4}) {
+		t.Errorf("it took the routes in the order %v, want each once, oldest first", order)
 	}
 }
 

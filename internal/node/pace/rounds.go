@@ -358,7 +358,7 @@ func (r *Rounds[S]) sortByRoute() (routes int) {
 // withRoute returns how many shards the round is to have taken, if it is due to have taken so many. The rest of
 // the last one's route goes along, unless that is more than a step ahead.
 func (r *Rounds[S]) withRoute(due int) int {
-	if due <= r.taken || !r.Roomy() {
+	if due <= r.taken || !r.Roomy() && !r.offers.paced {
 		return due
 	}
 	route, most := r.queue[due-r.taken-1].Route, due+int(time.Duration(r.shards)*stepTime/r.spread)
@@ -392,9 +392,9 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 		if r.step = stepTime; r.spread > 0 && r.Roomy() {
 			r.step = min(stepTime, max(machine.TickInterval, r.spread/time.Duration(2*r.sortByRoute())))
 		}
+		r.paceOffers()
 		// A dated batch that misses its seal is made again, and holds up its shard.
 		slices.SortStableFunc(r.queue[:r.shards], func(a, b waiting[S]) int { return cmp.Compare(a.rank(), b.rank()) })
-		r.paceOffers()
 	case Closing:
 		r.phase = Midway
 	case Midway:
