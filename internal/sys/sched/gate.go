@@ -130,7 +130,7 @@ type Watch struct {
 // Begin starts a Watch.
 func (g *Gate) Begin() Watch {
 	switch {
-	case g == nil:
+	case g == nil, g.s.clock != nil:
 		return Watch{}
 	case g.holding.Load():
 		runtime.LockOSThread()
@@ -270,7 +270,7 @@ func (g *Gate) Crowded() (held bool, share float64) {
 
 func (g *Gate) await(a *tally) (retryAfter time.Duration) {
 	wait, queued := g.waits(a)
-	if wait+queued > maxReadWait {
+	if wait+queued > maxReadWait || g.s.clock != nil {
 		return min(wait+queued, maxRetryAfter)
 	} else if wait > 0 && a == &g.all && g.swamped.Load() {
 		return wait + swampRest

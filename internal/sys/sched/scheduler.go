@@ -23,7 +23,8 @@ const (
 type Scheduler struct {
 	cores           int
 	started         time.Time
-	stoppedAt       atomic.Int64 // zero, but in tests
+	stoppedAt       atomic.Int64         // zero, but in tests
+	clock           func() time.Duration // nil unless it is Driven
 	yielding, plain *priority.Pool
 	gate            Gate
 	processCPU      func() time.Duration
@@ -77,6 +78,8 @@ func (s *Scheduler) Stats() (cpu [machine.Classes]time.Duration, lag time.Durati
 func (s *Scheduler) now() time.Duration {
 	if at := s.stoppedAt.Load(); at != 0 {
 		return time.Duration(at)
+	} else if s.clock != nil {
+		return s.clock()
 	}
 	return time.Since(s.started)
 }
@@ -97,12 +100,17 @@ func (s *Scheduler) newJob(class machine.Class, work func()) *job {
 	}
 	j.Start = func() {
 		pool := s.yielding
-		if j.at = j.began; (due || s.turns.Overdue()) && !s.gate.squeezed(j.at) {
+		if j.at = j.began; !s.yields(due, j.at) {
 			pool = s.plain
 		}
 		pool.Go(func() { s.run(j, work) })
 	}
 	return j
+}
+
+// yields reports whether a job that begins now is to.
+func (s *Scheduler) yields(due bool, now time.Duration) bool {
+	return !due && !s.turns.Overdue() || s.gate.squeezed(now)
 }
 
 func (s *Scheduler) run(j *job, work func()) {
@@ -218,7 +226,7 @@ func (s *Scheduler) change(f func(now time.Duration)) {
 	f(now)
 	s.gate.expect(now)
 	switch due := s.turns.Due(); {
-	case due == s.timerAt:
+	case due == s.timerAt, s.clock != nil:
 	case due == Never:
 		s.timer.Stop()
 		s.timerAt = due

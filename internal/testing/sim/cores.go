@@ -30,7 +30,11 @@ func (b *boot) Do(class machine.Class, piece func()) {
 
 // do is the whole of a job.
 func (j *job) do(class machine.Class, work func()) {
-	if b := j.boot; class != machine.Urgent {
+	name := func() string { return runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name() }
+	if b := j.boot; class != machine.Urgent && b.core != nil {
+		j.enterTurn(class)
+		b.core.compute(j, b.Prices.Job(name()))
+	} else if class != machine.Urgent {
 		j.enterTurn(class)
 		computing, yielding := b.UpkeepTime, time.Duration(0)
 		if class == machine.Batch {
@@ -39,7 +43,7 @@ func (j *job) do(class machine.Class, work func()) {
 				yielding = b.YieldTime
 			}
 		}
-		if b.CheckTime > 0 && strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "checkPiece") {
+		if b.CheckTime > 0 && strings.Contains(name(), "checkPiece") {
 			computing += b.CheckTime
 		}
 		if computing+yielding > 0 {

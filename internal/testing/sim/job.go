@@ -21,6 +21,7 @@ type job struct {
 	boot       *boot
 	work, done func()
 	turn       *sched.Turn // nil unless it has one
+	due        bool        // its class was machine.Due
 	// syncFailed says that one of its fsyncs failed.
 	syncFailed bool
 }
@@ -30,7 +31,8 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	if b.ended.Load() {
 		return
 	}
-	if class == machine.Brief || class == machine.Due {
+	due := class == machine.Due
+	if class == machine.Brief || due {
 		class = machine.Batch
 	}
 	w := b.world
@@ -38,7 +40,7 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 		b.loop(func() {
 			j := w.idleJob()
 			j.boot, j.work, j.done, j.syncFailed = b, func() { j.do(class, work) }, done, false
-			b.jobs = append(b.jobs, j)
+			j.due, b.jobs = due, append(b.jobs, j)
 			j.resume()
 		})
 	})
@@ -111,8 +113,9 @@ func (j *job) awaitSync(name string) {
 
 // Sleep implements machine.Env.
 func (b *boot) Sleep(d time.Duration) {
-	j := b.world.running
-	j.aside(func() { j.sleep(d) })
+	if j := b.world.running; j != nil { // No job is running when a test asks the machine directly.
+		j.aside(func() { j.sleep(d) })
+	}
 }
 
 // Call implements machine.Env.

@@ -60,11 +60,16 @@ func (w *World) Send(from, to wire.Peer, m wire.Message) {
 	if w.Sent != nil {
 		w.Sent(from, to, m)
 	}
-	data := w.encode(m)
-	if w.loses(from, to, m) {
-		return
+	if data := w.encode(m); !w.loses(from, to, m) {
+		w.pay(from, m, len(data), true, func() { w.carry(from, to, m, data) })
 	}
-	deliver := func() { w.deliver(from, to, w.decode(data)) }
+}
+
+func (w *World) carry(from, to wire.Peer, m wire.Message, data []byte) {
+	deliver := func() {
+		m := w.decode(data)
+		w.pay(to, m, len(data), false, func() { w.deliver(from, to, m) })
+	}
 	if w.Chance(w.DoublePercent) {
 		w.After(w.UpTo(strayFactor*w.MaxDelay), deliver)
 	}
@@ -156,7 +161,12 @@ func (w *World) call(from, to wire.Peer, request wire.Message, done func(wire.Me
 	w.After(callTimeout, func() { finish(nil, errUnreachable) })
 	carry := func(from, to wire.Peer, m wire.Message, arrive func(wire.Message)) {
 		if data := w.encode(m); !w.loses(from, to, m) {
-			w.After(w.UpTo(w.MaxDelay), func() { arrive(w.decode(data)) })
+			w.pay(from, m, len(data), true, func() {
+				w.After(w.UpTo(w.MaxDelay), func() {
+					m := w.decode(data)
+					w.pay(to, m, len(data), false, func() { arrive(m) })
+				})
+			})
 		}
 	}
 	carry(from, to, request, func(request wire.Message) {

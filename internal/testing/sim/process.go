@@ -54,6 +54,8 @@ type Process struct {
 	JobTime time.Duration
 	// ParallelTime is how long work takes that a job spreads over the cores.
 	ParallelTime time.Duration
+	// Prices, if set at a start, give it a Core in place of all those times but JobTime. CoreCount must be 1.
+	Prices *Prices
 	// Stepped, if set, is called after everything that the loop runs.
 	Stepped func()
 	// Ticks counts those that its machines were given.
@@ -94,6 +96,9 @@ func (p *Process) Start() {
 		b.log = slog.New(slog.NewTextHandler(storyWriter{p}, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	p.boot, p.pausedUntil, p.closed = b, 0, false
+	if p.Prices != nil {
+		b.core = newCore(b)
+	}
 	fs := &mount{files: p.Disk.Files, boot: b}
 	var err error
 	p.Go(func() {
@@ -169,6 +174,7 @@ func (p *Process) Go(work, done func()) { p.boot.Go(machine.Urgent, work, done) 
 // A boot that has ended keeps a private copy of the disk and reaches nobody. Its
 // jobs then run to their ends unseen, so that its files can be closed.
 type boot struct {
+	core     *Core // nil unless it has Prices
 	jobTurns *sched.Turns
 	turnsDue time.Duration // when they are next advanced
 
