@@ -20,6 +20,8 @@ const SIZES_RECALLED = 8;
 const QUICK_SHARE = 8;
 /** A request that the client's others have kept from ending is sent up to so many times. */
 const MAX_TRIES = 6;
+/** A node whose reads are past their share asks for pauses of under MAX_PAUSE_MS. A request sits out MAX_PAUSES_MS of those in all. */
+const [MAX_PAUSE_MS, MAX_PAUSES_MS] = [50, 400];
 /** Origins with nothing under way are forgotten beyond so many. */
 const MAX_ORIGINS = 1024;
 
@@ -139,11 +141,13 @@ export class Traffic {
     }, plan.patienceMs);
     try {
       plan.signal?.throwIfAborted();
-      const result = await exchange(request.signal, (bytes) => {
-        clearInterval(watch);
-        [state.begun, state.bytes, origin.heardFor] = [true, state.bytes + bytes, number];
-        this.heardAt = origin.heardAt = performance.now();
-      });
+      const result = await this.inTurn(origin, () =>
+        exchange(request.signal, (bytes) => {
+          clearInterval(watch);
+          [state.begun, state.bytes, origin.heardFor] = [true, state.bytes + bytes, number];
+          this.heardAt = origin.heardAt = performance.now();
+        }),
+      );
       origin.noteAnswer(state.bytes);
       return { result };
     } catch (error) {
@@ -164,6 +168,20 @@ export class Traffic {
       if (state.begun && !state.late && !state.aside && !state.overloaded) this.follow(origin, performance.now() - beganAt);
       if (state.aside) [origin.aside, this.aside] = [origin.aside - 1, this.aside - 1];
       else this.leave(origin);
+    }
+  }
+
+  /** Sits out a node's first short pause, and further ones while it answers others. Any other node would pay more for the read. */
+  private async inTurn<T>(origin: Origin, attempt: () => Promise<T>): Promise<T> {
+    for (let pausedMs = 0; ; ) {
+      try {
+        return await attempt();
+      } catch (error) {
+        const waitMs = error instanceof RefusedError && error.code === "overloaded" && !this.behindFront ? error.retryAfterMs : 0;
+        const answers = pausedMs === 0 || performance.now() - origin.answeredAt < MAX_PAUSES_MS;
+        if (waitMs <= 0 || waitMs >= MAX_PAUSE_MS || !answers || (pausedMs += waitMs) > MAX_PAUSES_MS) throw error;
+        await new Promise((resolve) => setTimeout(resolve, waitMs));
+      }
     }
   }
 

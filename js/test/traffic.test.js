@@ -222,3 +222,19 @@ for (const [places, takesMs] of [[4, 1500], [1, 1500], [4, 6000]]) {
     await crowd(10, () => assert.rejects(client.root(), NoAnswerError));
   });
 }
+
+test("a read sits out a short pause at its node, but no long row of them", async (t) => {
+  simulate(t);
+  let [asked, refusals, full] = [[], 0, undefined];
+  t.mock.method(globalThis, "fetch", async (url) => {
+    asked.push(url.port);
+    if (url.port !== (full ??= url.port) || refusals-- <= 0) return new Response(ROOT);
+    return Response.json({ error: "overloaded", message: "", epoch: 1 }, { status: 429, headers: { "Retry-After-Ms": "10" } });
+  });
+  for (const [count, nodes] of [[1, 1], [Infinity, 2]]) {
+    [asked, refusals, full] = [[], count, undefined];
+    await (await clientOf([urlOf(0), urlOf(1)])).root();
+    assert.equal(new Set(asked).size, nodes, `${count} refusals: ${asked}`);
+    assert.equal(asked.filter((port) => port === full).length, 2);
+  }
+});

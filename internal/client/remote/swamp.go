@@ -14,7 +14,7 @@ import (
 // or if their callers wait for them before they start more. They fail at once while it cannot (journal/refusing-reads.md).
 
 const (
-	// A node that answers others may ask for a pause of under maxPause. A request sits out such pauses for maxPauses in all.
+	// A node may ask for a pause of under maxPause. A request sits out one, and while the node answers others, maxPauses in all.
 	maxPause, maxPauses = 100 * time.Millisecond, 400 * time.Millisecond
 	// A node counts as full for fullMemory after it has refused a read for its load.
 	fullMemory = time.Second
@@ -120,7 +120,7 @@ func (n *Node) errNoTime() error {
 // fetchInTurn has fetch sit out the short pauses that n asks for, so that reads keep their order and their node.
 // If the client is swamped, it returns the refusal instead.
 func (n *Node) fetchInTurn(ctx context.Context, fetch func() ([]byte, error)) ([]byte, error) {
-	for began := Now(); ; {
+	for began, first := Now(), true; ; first = false {
 		if at := Now(); n.pause(at) > 0 && !n.directory.swamp.On(at) {
 			select {
 			case <-time.After(n.pause(at)):
@@ -134,7 +134,7 @@ func (n *Node) fetchInTurn(ctx context.Context, fetch func() ([]byte, error)) ([
 			return body, err
 		}
 		at := Now()
-		if n.noteFull(at); refusal.wait <= 0 || refusal.wait >= maxPause || !within(n.heardAt.Load(), maxPauses, at) {
+		if n.noteFull(at); refusal.wait <= 0 || refusal.wait >= maxPause || !first && !within(n.heardAt.Load(), maxPauses, at) {
 			return nil, err
 		}
 		if n.directory.swamp.On(at) {
