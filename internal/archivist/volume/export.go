@@ -145,20 +145,63 @@ func (x *exporter) export(b *objects.Builder, k known) (err error) {
 	if err == nil {
 		err = b.Begin(epoch, root, table)
 	}
-	lists := make(map[uint32]*List, len(table))
-	for i := 0; i < len(table) && err == nil; i++ {
-		if s := &table[i]; !s.Lacked {
-			lists[s.Number], err = x.exportShard(b, s, k)
-		}
+	if err != nil {
+		return err
 	}
+	lists, err := x.exportShards(b, table, k)
 	if err == nil {
 		x.next, x.table, x.lists = epoch+1, table, lists
 	}
 	return err
 }
 
+// A shardExport is under way. Its list and err are set once its additions end.
+type shardExport struct {
+	shard     *objects.Shard
+	additions chan func(*objects.Builder) error
+	list      *List
+	err       error
+}
+
+// exportShards reads several shards at once, and adds them to b in order. It returns the lists that were needed.
+func (x *exporter) exportShards(b *objects.Builder, table objects.Table, k known) (_ map[uint32]*List, err error) {
+	const additionsAhead, shardBytes = 2, 8 * wire.PullBytes
+	cfg := &x.volume.library.cfg
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	exports := make(chan *shardExport, min(int64(cfg.Cores), cfg.StagedBytes/shardBytes))
+	go func() {
+		defer close(exports)
+		for i := 0; i < len(table) && ctx.Err() == nil; i++ {
+			if table[i].Lacked {
+				continue
+			}
+			e := &shardExport{shard: &table[i], additions: make(chan func(*objects.Builder) error, additionsAhead)}
+			exports <- e
+			go func() {
+				defer close(e.additions)
+				e.list, e.err = x.exportShard(ctx, e.shard, k, e.additions)
+			}()
+		}
+	}()
+	lists := make(map[uint32]*List, len(table))
+	for e := range exports {
+		for add := range e.additions {
+			if err == nil {
+				if err = add(b); err != nil {
+					stop()
+				}
+			}
+		}
+		if lists[e.shard.Number], err = e.list, cmp.Or(err, e.err); err != nil {
+			stop()
+		}
+	}
+	return lists, err
+}
+
 // exportShard returns the shard's list, if that was needed.
-func (x *exporter) exportShard(b *objects.Builder, s *objects.Shard, k known) (_ *List, err error) {
+func (x *exporter) exportShard(ctx context.Context, s *objects.Shard, k known, additions chan<- func(*objects.Builder) error) (_ *List, err error) {
 	v, before, list := x.volume, x.table.Over(s.Lo, s.Hi), k.lists[s.Number]
 	// The rows of a range that was lacked or not kept are unchecked, so no change can be told from them.
 	whole := before == nil || before.Lacking() > 0
@@ -184,26 +227,29 @@ func (x *exporter) exportShard(b *objects.Builder, s *objects.Shard, k known) (_
 	if !pages.Whole {
 		pages.Pages = list.EditsSince(older)
 	}
-	if err = b.AddChange(s.Number, whole, pages); err != nil {
-		return nil, err
-	} else if written, ok := k.rows[s.Number]; ok && !whole {
-		return list, b.AddRows(written)
+	additions <- func(b *objects.Builder) error { return b.AddChange(s.Number, whole, pages) }
+	addRows := func(written []wire.Written) {
+		additions <- func(b *objects.Builder) error { return b.AddRows(written) }
+	}
+	if written, ok := k.rows[s.Number]; ok && !whole {
+		addRows(written)
+		return list, nil
 	}
 	request := &wire.RecordsRequest{Pull: wire.Pull{Cut: wire.Mark{Epoch: x.next}}, Ranges: list.Ranges(list.Unlike(older))}
 	if !whole {
 		request.Base = &wire.Mark{Epoch: x.next - 1}
 	}
-	for err == nil {
-		reply, failed := v.Records(request)
-		if failed != nil {
-			return nil, failed
-		} else if err = b.AddRows(reply.Written); len(reply.Next) == 0 {
-			break
+	for ctx.Err() == nil {
+		reply, err := v.Records(request)
+		if err != nil {
+			return nil, err
+		} else if addRows(reply.Written); len(reply.Next) == 0 {
+			return list, nil
 		}
 		request.Ranges = request.Ranges[slices.IndexFunc(request.Ranges, func(r wire.KeyRange) bool { return r.Has(reply.Next) }):]
 		request.Ranges[0].Lo = reply.Next
 	}
-	return list, err
+	return nil, ctx.Err()
 }
 
 // listAfter is List, but quicker if older, which may be nil, is the shard's list of the epoch before.

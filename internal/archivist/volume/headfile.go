@@ -184,12 +184,12 @@ func (f *headFile) release(stored *storedHead) {
 	*stored = storedHead{wanted: true}
 }
 
-// keepOnly forgets the shards that have no list. It must not overlap get or put.
+// keepOnly forgets all other shards. One that is lacked keeps its heads, for the epochs that it is to be added to.
 func (f *headFile) keepOnly(lists map[uint32]*List) {
 	f.opened.Lock()
 	defer f.opened.Unlock()
 	for shard, s := range f.shards {
-		if lists[shard] == nil {
+		if _, has := lists[shard]; !has {
 			for i := range s.all {
 				f.release(&s.all[i])
 			}

@@ -36,11 +36,12 @@ func (w *Writer) recallLate() error {
 	})
 }
 
-func (w *Writer) exportLate() error {
+// exportLate takes any rows that are at hand, by shard.
+func (w *Writer) exportLate(rows map[uint32][]wire.Written) error {
 	if !w.late.unexported {
 		return nil
 	}
-	err := w.export(&w.late.exporter, known{lists: w.late.lists})
+	err := w.export(&w.late.exporter, known{lists: w.late.lists, rows: rows})
 	w.late.unexported = err != nil
 	w.Touch()
 	return err
@@ -49,12 +50,12 @@ func (w *Writer) exportLate() error {
 // Behind returns a Writer of an epoch that w has stored, for the shards in some ranges. It also returns the shards
 // of the epoch before that overlap those. Its Commit adds the changed shards. It needs no Close, and w must rest meanwhile.
 func (w *Writer) Behind(epoch uint64, overlaps func(lo, hi []byte) bool) (*Writer, []wire.SealedShard, error) {
-	if err := w.exportLate(); err != nil {
+	if err := w.exportLate(nil); err != nil {
 		return nil, nil, err
 	} else if w.late.exporter.next != epoch || w.late.lists == nil {
 		w.late = lateState{exporter: exporter{volume: w.Volume, next: epoch}}
 	}
-	behind := &Writer{Volume: w.Volume, heads: new(headFile), staged: &staged{memory: new(allowance)}, ahead: w, epoch: epoch, lists: map[uint32]*List{}}
+	behind := &Writer{Volume: w.Volume, heads: w.heads, staged: w.staged, ahead: w, epoch: epoch, lists: map[uint32]*List{}}
 	if epoch == w.first {
 		return behind, nil, nil
 	}
@@ -111,8 +112,9 @@ func (w *Writer) commitLate(shards []wire.SealedShard, changed map[uint32]*List)
 		maps.Copy(ahead.lists, lists)
 		ahead.exporter.table = nil
 	}
-	_ = ahead.exportLate() // After a failure, it comes before any other Commit.
+	_ = ahead.exportLate(w.staged.rowsOf(changed)) // After a failure, it comes before any other Commit.
 	w.summary.Store(&next)
+	w.staged.clear()
 	return nil
 }
 

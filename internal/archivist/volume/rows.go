@@ -344,11 +344,12 @@ func (v *Volume) Records(r *wire.RecordsRequest) (*wire.Records, error) {
 		first = r.Base.Epoch + 1
 	}
 	var reached []byte // The reply has all that comes before it.
-	err := v.use(func(db *pebble.DB) (err error) {
-		for i := 0; i < len(r.Ranges) && reply.Next == nil && err == nil; i++ {
-			keys := r.Ranges[i]
-			reached = keys.Lo
-			err = v.scan(db, keys, first, r.Cut.Epoch, func(s *scan) error {
+	err := v.use(func(db *pebble.DB) error {
+		return v.scan(db, wire.KeyRange{}, first, r.Cut.Epoch, func(s *scan) error {
+			for i := 0; i < len(r.Ranges) && s.Error() == nil; i++ {
+				keys := r.Ranges[i]
+				reached = keys.Lo
+				s.within(keys)
 				for ok := s.from(keys.Lo); ok; ok = s.next() {
 					if s.row().deleted() && r.Base == nil {
 						continue
@@ -358,10 +359,9 @@ func (v *Volume) Records(r *wire.RecordsRequest) (*wire.Records, error) {
 						return err
 					}
 				}
-				return nil
-			})
-		}
-		return err
+			}
+			return nil
+		})
 	})
 	if err != nil && !endAt(reply, reached, r.Ranges) {
 		return nil, err

@@ -255,7 +255,7 @@ func (w *Writer) Undo(keys wire.KeyRange) error {
 func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed map[uint32]*List) error {
 	if err := cmp.Or(w.library.Room(), w.checkFolder()); err != nil {
 		return err
-	} else if err := cmp.Or(w.ahead, w).exportLate(); err != nil {
+	} else if err := cmp.Or(w.ahead, w).exportLate(nil); err != nil {
 		return err
 	} else if w.ahead != nil {
 		return w.commitLate(shards, changed)
