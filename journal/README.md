@@ -1122,6 +1122,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Fewer bytes for each write](spills.md)
 - [One cure for four losses at a split](split-recovery.md)
 - [Splitting shards](splits.md)
+- [A hot shard among stalling machines](stalling-caches.md)
 - [A statement with each root](statements.md)
 - [A hot shard needs no work ahead of the seal](steady-hot-shard.md)
 - [Storage](storage.md)

@@ -1,0 +1,74 @@
+# A hot shard among stalling machines
+
+At [the full size](turning-hot.md#at-the-full-size), a shard that turned hot at 50,000 proofs a second was served after 2 to 58 s, and 6 to 16% of its reads then stayed late. The target is 1% after 4 s.
+A quarter of the caches were on hosts that lost much of their time.
+
+## The floor
+
+A read is late if all the caches that it asks are stopped. Suppose that a quarter of them are stopped for 45% of the time, for 30 ms at once. A read that stays with its own is late about 5% of the time.
+One that is hedged after 10 ms to a neighbour is late about 0.6% of the time, and next to never if the client passes over the neighbours that it knows to stall. A start cannot be quicker than one copy of the shard, and the backlog of that time.
+
+## What we found
+
+We stopped nodes with signals, and had the client print each late read's requests. We also read the logs of 24 dense nodes.
+
+| Found | Changed |
+|---|---|
+| For 4 s after a shard got caches, and after each change of their list, no read left its own cache for 0.8 s. So the target could not be met beside one stalling cache | A read stays only while more caches keep readers waiting than answer them. That needs no clock, and also covers a late epoch or a failover |
+| Nearly all later late reads were of two stalling caches that were neighbours, and hedged to each other | The first and second choice are the nearest of four that do not stall more than the others. A third may be hedged to |
+| Every state's openings came from the primary. Half a second after a seal all reads need that epoch | Each home times its member, and [turns to a backup](#backups-make-openings) |
+| A flood had to be half as many as the node's writes, and on full machines 900 a second for an epoch. A dense primary takes 2,500 writes, and answers 600 to 1,400 cold reads | [A shard's own past](#a-flood-or-a-backlog) tells a flood at once |
+| Four or six hot shards took 128 caches each, and so every machine | The fullest and the slowest quarter are left out |
+| Busy caches called themselves overrun at 30 to 130 reads a second, which asks for more caches and so moves every key | A cache needs 1,000 |
+| When most caches went, so did most homes, and the members sent the shard again | Of each run of caches the likeliest home stays |
+| A second of a client's own writes raised the floors of 3% of all keys, through their hash | Each key has two floors, and the lesser counts: 0.1% |
+| A crowd's clients scattered their backlogs over all caches before they had the strips, and each spent a burst of hedges. One read made up to ten requests | Until the strips come, a backlog stays where it is, and no read is hedged early. A new cache waits for its strips, and does not refer their readers to the members |
+| Readers without strips had every cache fetch every page | A cache refers a distant key to its owner, unless 4 of its last 32 such misses were in that strip |
+
+## Each change
+
+These ran on four cores of a busy machine with IFMA, once each, with 3,000 reads a second. The figure is the share of late reads from 4 s on.
+
+| Case | Before | After | What differed |
+|---|--:|--:|---|
+| 27 caches, six of them stopped for 45% of the time | 2.4% | 0.5% | The first two rows, and the floors |
+| A full shard with 18 caches, whose primary is stopped for 92% of the time from 5 s on | 35% | 1.4% | Backups make openings |
+
+The planner's and the gauge's rules have only their tests, since one machine's nodes are never full in that way.
+
+RESULTS
+
+## Backups make openings
+
+An opening costs the primary least, since it has the leaves, and it is fetched before the seal. A backup must make nearly all the leaves for any stretch of keys, which is 35 ms with IFMA and 320 without.
+
+| Option | Against |
+|---|---|
+| Each member always opens a third | It adds the leaves on two machines in every epoch, also when all are full |
+| A home leaves a member whose pages come late after the seal | We built that first. The primary's head start hid that it was saturated, so about a third of the homes stayed with it, and each miss there waited behind them |
+| Backups open unsealed states too | They have a state later than the primary tells of it, and a cold one never has. A refusal would fall back on the primary |
+| **A home times its member from the request on, and leaves it above 0.3 s for one that is twice as quick** | A read of a fresh write waits until the backup has opened the state |
+
+When all three are slow, a home tries each backup for one epoch in sixteen or more, and otherwise stays with the primary. The homes forget at different ages, so they come back one at a time.
+
+## A flood or a backlog
+
+[Ordinary shards once got caches](bugs/ordinary-shards-get-caches.md) whenever their held-back readers were let in, and the cure was to wait for an epoch. But a backlog is at most the shard's usual rate times the stall.
+A shard of the full size usually has 7 reads a second, so 256 at once are no backlog. Both the node and the planner now keep each shard's mean over a minute or two, and take 32 times that for a flood.
+
+**Our first version gave ten of sixteen shards caches** when a load began just after a restart, since every mean was near zero. The node must now lead three cool shards for each hot one, and the shard must outdo the median node.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Dismissing caches whose machines turn slow | Each change of the list moves keys, and with hosts that vary there would be one every few seconds. The Go client already leaves such a cache |
+| Fetching the neighbours' pages beforehand | Hedges bring them within seconds, and it would lengthen the start |
+| Strips in the map, so that a first read goes to its owner | Up to 256 keys for each hot shard in every map, and a new format. A referral costs that one read a round trip |
+
+## Doubts
+
+- **Following costs by the shard, and not by the read.** On 24 dense nodes, six shards with 5,000 reads a second in all took 3% of every core for their caches' checks, openings and messages. The reads took 1.3%.
+- **A shard with 400 to 800 reads a second can flap.** There, three of the six lost their caches after 20 s, overran their primaries, and got new ones 15 s later. A node cannot tell how many reads are held back, so we saw no safe way to refuse the second time.
+- Hedges make each page be followed by two or three caches. The caches fetched up to a quarter more than before.
+- The TypeScript client knows no strips. Most of its reads of a shard with many caches now take a referral.
