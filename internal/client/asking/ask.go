@@ -123,7 +123,8 @@ type asking[T any] struct {
 	failures   map[*remote.Node]error          // the most telling of each, if it was asked in several rounds
 	named      map[*remote.Node][]*remote.Node // to which each has referred
 	seeds      []*remote.Node                  // nil until their turn begins
-	recovering bool                            // some node has said that it is
+	mapped     []*remote.Node                  // the round's nodes at that time
+	busy       bool                            // see isBusy
 	shed       error                           // with which it has ended, since the client is swamped
 	lastResort bool                            // it began when all the rounds had failed
 }
@@ -259,8 +260,8 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 // giveUp never returns nil. No failure is on record when the time ran out
 // before any node had failed for a reason of its own.
 func (s *asking[T]) giveUp(ctx context.Context) error {
-	if s.recovering && s.seeds != nil {
-		s.asker.searchAt.CompareAndSwap(0, int64(remote.Now()+searchGap))
+	if s.seeds != nil {
+		s.noteVain()
 	}
 	err := s.failure()
 	if remote.CodeOf(err) == httpwire.NotHeld && ctx.Err() != nil && len(s.waiting)+len(s.cutOff) > 0 {
@@ -502,9 +503,9 @@ func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 	if s.OfShard {
 		r.From.Answered()
 		r.From.NoteReplica(true)
-		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.From) {
+		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.From) && !slices.Contains(s.mapped, r.From) {
 			s.asker.Shards.Doubt() // The map did not lead to it.
-			s.asker.searchAt.Store(0)
+			s.asker.vainUntil.Store(0)
 		}
 	}
 	for _, loser := range s.waiting {
@@ -522,6 +523,9 @@ func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 func (s *asking[T]) record(n *remote.Node, err error) {
 	if s.failures == nil {
 		s.failures, s.named = map[*remote.Node]error{}, map[*remote.Node][]*remote.Node{}
+	}
+	if s.busy = s.busy || isBusy(n, err); remote.CodeOf(err) == httpwire.NotHeld && (s.round > 0 || s.seeds != nil) {
+		s.noteVain()
 	}
 	if before := s.failures[n]; before == nil || telling(err) >= telling(before) {
 		s.failures[n] = err
@@ -573,7 +577,6 @@ func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
 	case code == httpwire.Recovering, code == httpwire.NotHeld: // The second from a node that has said the first.
 		if n.NoteCopying(); code == httpwire.Recovering && !n.IsFront() {
 			n.NoteReplica(false)
-			s.recovering = true
 		}
 		s.transient = true
 	case code == httpwire.Overloaded:

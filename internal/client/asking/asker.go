@@ -40,8 +40,8 @@ type Asker struct {
 	// Retries is the client's one budget, for its writes too.
 	Retries retry.Budget
 
-	lines    [2]line      // by size
-	searchAt atomic.Int64 // see maySearch
+	lines               [2]line      // by size
+	searchAt, vainUntil atomic.Int64 // see maySearch
 }
 
 // New returns an asker that has seen no latency yet.

@@ -181,6 +181,45 @@ func TestReadsOfRecoveringShardsSpareTheSeedsAndStillFindOutAFalseMap(t *testing
 	}
 }
 
+// A registry has a dozen seeds however large it is, so they must not get a share of all that is refused.
+func TestReadsOfBusyShardsSpareTheSeeds(t *testing.T) {
+	const reads, seconds, seedCount = 400, 20, 12
+	for _, code := range []httpwire.Code{httpwire.Recovering, httpwire.Overloaded, httpwire.Unavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Hour - remote.Now())
+			holder, seeds := new(remote.Node), make([]*remote.Node, seedCount)
+			for i := range seeds {
+				seeds[i] = new(remote.Node)
+			}
+			k := New(Config{Lifetime: t.Context(), Timeout: 10 * time.Second, Seeds: seeds, Shards: noMap{}})
+			var atSeeds atomic.Int64
+			var all sync.WaitGroup
+			for range reads {
+				k.Retries.Offer(100, remote.Now())
+				all.Go(func() {
+					_ = Ask[int]{
+						Pace: k.KeyPace, Subject: new(Subject), OfShard: true, Nodes: func(int) []*remote.Node { return []*remote.Node{holder} },
+						Fetch: func(_ context.Context, n *remote.Node) (*int, error) {
+							if time.Sleep(time.Millisecond); n == holder {
+								return nil, &remote.Refusal{Code: string(code)}
+							}
+							atSeeds.Add(1)
+							return nil, &remote.Refusal{Code: string(httpwire.NotHeld)}
+						},
+					}.Run(t.Context(), k)
+				})
+				time.Sleep(seconds * time.Second / reads)
+			}
+			if all.Wait(); atSeeds.Load() > 2*seconds*seedCount || !k.SearchedInVain() {
+				t.Errorf("%d reads that were refused as %s made %d requests to the seeds", reads, code, atSeeds.Load())
+			}
+			if time.Sleep(vainTime); k.SearchedInVain() {
+				t.Error("it is never forgotten")
+			}
+		})
+	}
+}
+
 func TestAReadThatIsRefusedForLoadSparesAStallingBackupButNotForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		stalling       bool

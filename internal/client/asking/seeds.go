@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
 // This file gives the seeds their turn when the shard map's nodes give no answer. The map is one
@@ -18,8 +19,8 @@ const (
 	seedsShare = 3
 	// A read that every node of the map has refused waits this long for a silent seed.
 	lastResortPatience = 3 * time.Second
-	// Once a read that a node refused as recovering has gone to the seeds in vain, one such read in each searchGap does, until one is answered.
-	searchGap = time.Second
+	// For vainTime after a read that a busy holder refused has gone to other nodes in vain, one such read in each searchGap goes to the seeds.
+	vainTime, searchGap = 5 * time.Second, time.Second
 )
 
 // SomeSeeds returns up to maxSeeds in random order.
@@ -31,10 +32,10 @@ func (k *Asker) SomeSeeds() []*remote.Node {
 
 // turnToSeeds begins the seeds' turn, and reports false if they have had it or get none.
 func (s *asking[T]) turnToSeeds() bool {
-	if s.seeds != nil || s.Only != nil || len(s.asker.Seeds) == 0 || s.asker.BehindFront() || s.recovering && !s.asker.maySearch() {
+	if s.seeds != nil || s.Only != nil || len(s.asker.Seeds) == 0 || s.asker.BehindFront() || s.busy && !s.asker.maySearch() {
 		return false
 	}
-	s.seeds = s.asker.SomeSeeds()
+	s.seeds, s.mapped = s.asker.SomeSeeds(), slices.Clone(s.queue)
 	remote.PutLast(s.seeds, (*remote.Node).Shunned)
 	return true
 }
@@ -43,7 +44,23 @@ func (s *asking[T]) turnToSeeds() bool {
 // of them would otherwise come to the same few nodes, which then had no time to start (journal/power-cut.md).
 func (k *Asker) maySearch() bool {
 	at, now := k.searchAt.Load(), remote.Now()
-	return at == 0 || int64(now) >= at && k.searchAt.CompareAndSwap(at, int64(now+searchGap))
+	return !k.SearchedInVain() || int64(now) >= at && k.searchAt.CompareAndSwap(at, int64(now+searchGap))
+}
+
+// SearchedInVain reports whether nodes beyond the map have lately been of no use to a read whose holders were busy.
+func (k *Asker) SearchedInVain() bool { return int64(remote.Now()) < k.vainUntil.Load() }
+
+// noteVain follows a refusal by a node that lacks the shard, or the end of a search.
+func (s *asking[T]) noteVain() {
+	if s.busy {
+		s.asker.vainUntil.Store(int64(remote.Now() + vainTime))
+	}
+}
+
+// isBusy reports whether a node has said that it holds the shard, and cannot serve it just now.
+func isBusy(n *remote.Node, err error) bool {
+	code := remote.CodeOf(err)
+	return !n.IsFront() && (code == httpwire.Recovering || code == httpwire.Overloaded || code == httpwire.Unavailable)
 }
 
 // reach returns a seed and the nodes that it has led to so far, whoever had them asked.

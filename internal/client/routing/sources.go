@@ -192,7 +192,7 @@ func (r *Router) AskBackups(key []byte) {
 }
 
 // Holders returns the nodes to ask about key in a round. If a whole
-// round fails, the map may be out of date, and other nodes can name the holders.
+// round fails, the map may be out of date, and other nodes can name the holders. While that is in vain they are spared, as half are seeds.
 func (r *Router) Holders(key []byte, epoch httpwire.Optional, round int) []*remote.Node {
 	t := r.current.Load()
 	if t == nil || r.asker.BehindFront() {
@@ -206,7 +206,9 @@ func (r *Router) Holders(key []byte, epoch httpwire.Optional, round int) []*remo
 		}
 		return order
 	}
-	if r.Refresh(); round > 1 {
+	if r.Refresh(); len(order) > 0 && r.asker.SearchedInVain() {
+		return order
+	} else if round > 1 {
 		r.Doubt()
 	}
 	others := r.AnyNodes()
