@@ -135,6 +135,7 @@ func (a *Allowance) SizeWindow(unstoredBytes int64) {
 		a.freedBytes = a.FinishedBytes
 	}
 	a.Speed.unfinishedBytes = a.OwnBytes - a.freedBytes
+	a.Speed.Guard(a.Credit.Uneven())
 	if wanted := a.Speed.Window(); !a.SealLate || wanted < a.aheadBytes {
 		a.aheadBytes = wanted
 	}

@@ -50,6 +50,7 @@ type Credit struct {
 	share      atomic.Int64 // the publishers' limit, in parts of wholeShare
 	leastShare atomic.Int64 // of any sender
 	waiting    atomic.Int64
+	uneven     atomic.Bool
 
 	mu                     sync.Mutex
 	peak, lastPeak         int64 // of the window
@@ -236,7 +237,7 @@ func (c *Credit) divide(newPeriod bool) {
 	// A crowd's peaks come by chance, and so at different times. Their sum would fill a window that is half used (journal/peak.md).
 	apart := min(max(0, all-max(c.heldPeak, c.lastHeldPeak)), light/2)
 	limit := min(levelOf(window+apart, totals), window)
-	least := limit
+	least, hasLight, hasHeavy := limit, false, false
 	for _, pub := range c.publishers {
 		demands = demands[:0]
 		for a := range pub.accounts {
@@ -245,11 +246,18 @@ func (c *Credit) divide(newPeriod bool) {
 		level := levelOf(limit, demands)
 		pub.share.Store(shareOf(level))
 		least = min(least, level)
+		for _, demand := range demands {
+			hasLight, hasHeavy = hasLight || demand > 0 && lightShare*demand < level, hasHeavy || 4*demand >= 3*level
+		}
 	}
+	c.uneven.Store(hasLight && hasHeavy)
 	c.share.Store(shareOf(limit))
 	c.leastShare.Store(shareOf(least))
 	c.grant()
 }
+
+// Uneven reports whether some sender has lately used up its level, while another was light.
+func (c *Credit) Uneven() bool { return c.uneven.Load() }
 
 func (a *Account) demand() int64 { return max(a.peak, a.lastPeak) }
 

@@ -24,6 +24,9 @@ const (
 	// What is finished within promptPercent of an epoch has met no such queue, and adds promptGrowthPercent. Writes gather for half a
 	// beat before a round, so with less a short delay would keep them from it (journal/peak.md).
 	promptPercent, promptGrowthPercent = 25, 110
+	// A write is in time if it is finished within timelyPercent of an epoch from its batch's close. While light senders share batches with heavy ones,
+	// each window of writes that are not takes narrowStep off the window, up to mostNarrowing. One that are gives widenStep back.
+	timelyPercent, narrowStep, widenStep, mostNarrowing = 30, 0.25, 0.03, 0.55
 )
 
 // A Speed is how fast a node has got through writes in about the last epoch. Jobs are timed
@@ -42,6 +45,9 @@ type Speed struct {
 	finishedBytes     float64
 
 	unfinishedBytes int64 // what takes up the window
+
+	guarding  bool
+	narrowing float64
 }
 
 // NewSpeed returns the Speed of a node that has computed nothing yet.
@@ -91,6 +97,13 @@ func (s *Speed) Computed(writes int, leads bool) {
 
 // Finished counts the node's own writes that a backup has computed, so long after they were sent.
 func (s *Speed) Finished(bytes int, lag time.Duration) {
+	if s.guarding {
+		step := narrowStep
+		if lag < s.interval*timelyPercent/100 {
+			step = -widenStep
+		}
+		s.narrowing = min(max(0, s.narrowing+step*float64(bytes)/float64(max(int64(bytes), s.Window(), 1))), mostNarrowing)
+	}
 	switch {
 	case lag < min(s.interval*promptPercent/100, MaxLag):
 		s.finishedBytes += float64(bytes) * promptGrowthPercent / 100
@@ -98,6 +111,14 @@ func (s *Speed) Finished(bytes int, lag time.Duration) {
 		s.finishedBytes += float64(bytes) * growthPercent / 100
 	default:
 		s.finishedBytes = max(s.finishedBytes-float64(bytes), -s.firstWindow())
+	}
+}
+
+// Guard tells whether light senders would wait behind the writes of heavy ones. The window then narrows until few batches are late.
+// That costs some of the rate, so heavy senders who are alone keep all of it (journal/bugs/overload-delays-taken-writes.md).
+func (s *Speed) Guard(guarding bool) {
+	if s.guarding = guarding; !guarding {
+		s.narrowing = 0
 	}
 }
 
@@ -129,7 +150,7 @@ func (s *Speed) timeFor(bytes int64) time.Duration {
 // The node cannot time its links or its backups. It finds their limit as TCP does: the window
 // starts small, grows with what has lately been finished in good time, and shrinks by the rest.
 func (s *Speed) Window() int64 {
-	return min(s.bytesIn(s.interval*aheadPercent/100), int64(s.firstWindow()+s.finishedBytes))
+	return min(int64((1-s.narrowing)*float64(s.bytesIn(s.interval*aheadPercent/100))), int64(s.firstWindow()+s.finishedBytes))
 }
 
 // firstWindow is half of the window that the assumed cost would give.
