@@ -73,7 +73,7 @@ try:
     nodes = [p for p in all if p['role'] == 'node']
     run = on_load + bench + ['--seed', str(os.getpid()), '--records', '50000']
     sp.run(run + ['--preload-rate', E('RATE', '9000'), '--duration', '0'], check=True, stdout=sp.DEVNULL)
-    begin = int(time.time()) + 3
+    begin = int(time.time()) + 5
     live.append(load := sp.Popen(run + ['--round', '1', '--rate', E('RATE', '9000'), '--start-at', str(begin), '--duration', f'{seconds}s', '--interval', '2s'], stdout=sp.PIPE))
     time.sleep(begin + 6 - time.time())
     before = [cpu(p) for p in nodes]

@@ -80,6 +80,7 @@ type Tracker struct {
 	repairs   []wire.Repair             // by shard number; replaced and never changed
 	obstacles map[wire.Peer]wire.Repair // the same
 	outgoing  map[uint32]wire.Peer      // the same
+	slow      map[wire.Peer]bool        // the same
 	pinnedBy  map[uint64]uint64         // for each pin, an epoch from which on the notices list it
 }
 

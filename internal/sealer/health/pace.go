@@ -69,9 +69,27 @@ func median[T uint8 | time.Duration | float64](values []T) (middle T) {
 	return middle
 }
 
-// Nodes returns the pace of each node that is up, and is a member of some shard or has closed
+// NoteSlow takes the nodes that the planner holds to be slow, which it judges over a longer time.
+func (t *Tracker) NoteSlow(slow map[wire.Peer]bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.slow = slow
+}
+
+// Nodes is Paces for operators, who are not to be told of each moment in which some node has a long delay.
+func (t *Tracker) Nodes(s *ledger.State) []wire.NodeStatus {
+	nodes, _ := t.Paces(s)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range nodes {
+		nodes[i].SlowProcessor = t.slow[nodes[i].Node]
+	}
+	return nodes
+}
+
+// Paces returns the pace of each node that is up, and is a member of some shard or has closed
 // ports, by ascending number. It also returns the median of the members' delays.
-func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianDelay float64) {
+func (t *Tracker) Paces(s *ledger.State) (nodes []wire.NodeStatus, medianDelay float64) {
 	work := make([]float64, len(s.Nodes))
 	for _, shard := range s.Shards {
 		if shard != nil {

@@ -27,7 +27,7 @@ func (s *Service) Status(p *Present, from wire.Peer, r *wire.StatusRequest) (wir
 	case p.Informed && p.Shown != nil && r.Sample:
 		return &wire.Status{Epoch: p.Shown.State.Epoch, Leader: self, Down: p.Idle, Shards: s.sampleShard(p)}, nil
 	case p.Informed && p.Shown != nil:
-		nodes, _ := health.Nodes(p.State)
+		nodes := health.Nodes(p.State)
 		status := &wire.Status{
 			Nodes: nodes,
 			Epoch: p.Shown.State.Epoch, Leader: self, Down: s.Missing(p),

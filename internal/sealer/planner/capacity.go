@@ -91,8 +91,9 @@ func (r *round) weighPaces() {
 	for _, s := range r.shards {
 		r.carrier(s).carried += s.weight
 	}
-	nodes, medianNow := r.health.Nodes(r.state)
+	nodes, medianNow := r.health.Paces(r.state)
 	doubt, meanLeads := r.averageDelays(nodes, medianNow), r.meanLeads()
+	slow := map[wire.Peer]bool{}
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
 		h.taken = float64(n.MachinePercent) / 100
@@ -103,7 +104,7 @@ func (r *round) weighPaces() {
 			n.SlowProcessor = h.delay > max(health.Slow+margin, lastingFactor*r.medianDelay) && now > max(health.Slow, medianNow) && !r.health.Starting(n.Node)
 		}
 		n.SlowProcessor = n.Behind || n.SlowProcessor && !h.surging
-		h.slow = n.SlowProcessor || n.SlowDisk
+		h.slow, slow[n.Node] = n.SlowProcessor || n.SlowDisk, n.SlowProcessor
 		p.pressed, p.unreachable, p.lagging = n.Behind || n.SlowDisk, n.Unreachable, n.Lagging
 		if r.earlier == 0 {
 			p.carried, p.measured = h.carried, h.carried
@@ -148,6 +149,7 @@ func (r *round) weighPaces() {
 			p.burden, p.slowEpochs = min(max(p.burden, tolerance)+burdenStep, maxBurden), 0
 		}
 	}
+	r.health.NoteSlow(slow)
 	for i, p := range r.paces {
 		r.hosts[i].weight += p.burden * r.meanWeight
 	}

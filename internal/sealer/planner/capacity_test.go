@@ -150,7 +150,7 @@ func TestRecoveryHidesNoStall(t *testing.T) {
 	w.run(settleEpochs)
 	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{StalledPercent: 90} }
 	w.run(3, func() { w.copying[1] = w.Node(1).Holds })
-	if nodes, _ := w.tracker.Nodes(&w.State); nodes[0].Node != 1 || nodes[0].Trouble() != "stalled" {
+	if nodes := w.tracker.Nodes(&w.State); nodes[0].Node != 1 || nodes[0].Trouble() != "stalled" {
 		t.Errorf("got %+v, want node 1 stalled", nodes[0])
 	}
 }

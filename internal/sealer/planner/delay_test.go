@@ -70,7 +70,14 @@ func TestTheScatterOfDelaysMovesNextToNothing(t *testing.T) {
 				scatter[p] = scatter[p]/2 + random.NormFloat64()/4
 				return steady(p) * math.Exp(scatter[p])
 			}
-			if w.run(100); w.counts[ledger.Prefer] > 768/6 {
+			alarms := 0
+			w.run(100, func() {
+				alarms += oneIf(slices.ContainsFunc(w.tracker.Nodes(&w.State), func(n wire.NodeStatus) bool { return n.Trouble() != "" }))
+			})
+			if alarms > 25 {
+				t.Errorf("the status names a slow node in %d epochs of 100", alarms)
+			}
+			if w.counts[ledger.Prefer] > 768/6 {
 				t.Errorf("%d of 768 primaries moved in 200 s", w.counts[ledger.Prefer])
 			}
 		})

@@ -54,7 +54,7 @@ func TestAShardSplitsByItsBytes(t *testing.T) {
 }
 
 func (w *world) obstacle(p wire.Peer) string {
-	nodes, _ := w.tracker.Nodes(&w.State)
+	nodes := w.tracker.Nodes(&w.State)
 	if i := slices.IndexFunc(nodes, func(n wire.NodeStatus) bool { return n.Node == p }); i >= 0 {
 		return nodes[i].ObstacleName()
 	}
