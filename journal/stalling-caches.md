@@ -21,6 +21,7 @@ We stopped nodes with signals, and had the client print each late read's request
 | Four or six hot shards took 128 caches each, and so every machine | The fullest and the slowest quarter are left out |
 | Busy caches called themselves overrun at 30 to 130 reads a second, which asks for more caches and so moves every key | A cache needs 1,000 |
 | When most caches went, so did most homes, and the members sent the shard again | Of each run of caches the likeliest home stays |
+| Shards with 400 to 800 reads a second lost their caches after 30 s, overran their primaries and got new ones. A third of the hot reads were late for 10 s | A shard whose caches came for a sudden flood keeps 16 while it has 200 reads a second |
 | A second of a client's own writes raised the floors of 3% of all keys, through their hash | Each key has two floors, and the lesser counts: 0.1% |
 | A crowd's clients scattered their backlogs over all caches before they had the strips, and each spent a burst of hedges. One read made up to ten requests | Until the strips come, a backlog stays where it is, and no read is hedged early. A new cache waits for its strips, and does not refer their readers to the members |
 | Readers without strips had every cache fetch every page | A cache refers a distant key to its owner, unless 4 of its last 32 such misses were in that strip |
@@ -69,6 +70,6 @@ A shard of the full size usually has 7 reads a second, so 256 at once are no bac
 ## Doubts
 
 - **Following costs by the shard, and not by the read.** On 24 dense nodes, six shards with 5,000 reads a second in all took 3% of every core for their caches' checks, openings and messages. The reads took 1.3%.
-- **A shard with 400 to 800 reads a second can flap.** There, three of the six lost their caches after 20 s, overran their primaries, and got new ones 15 s later. A node cannot tell how many reads are held back, so we saw no safe way to refuse the second time.
+- A shard whose caches came for no sudden flood can still lose them, overrun its primary, and get new ones. So can any after a change of the leading sealer, which forgets the flood.
 - Hedges make each page be followed by two or three caches. The caches fetched up to a quarter more than before.
 - The TypeScript client knows no strips. Most of its reads of a shard with many caches now take a referral.

@@ -85,7 +85,7 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 			continue
 		}
 		s.Shard, s.heat, s.strain, s.cachesDue = now, heat[now.Shard], 1, state.Epoch+1
-		r.noteOverrun(s)
+		r.noteOverrun(s, usual)
 		if caches := r.chooseCaches(r.overrunBy(s, r.membersCapacity(s))); len(caches) > 0 {
 			reliefs = append(reliefs, ledger.FirstCaches{Shard: now.Shard, Caches: caches})
 		}
@@ -123,7 +123,7 @@ func (r *round) planCaches() {
 			if s.awaitsCaches(r.state) {
 				continue
 			}
-			if s.strain = 1; s.heat.Reads == 0 && s.demand() <= float64(r.policy.MirrorReads) {
+			if s.strain, s.flooded = 1, false; s.heat.Reads == 0 && s.demand() <= float64(r.policy.MirrorReads) {
 				s.servedEpochs, s.lastEasyRoom = 0, 0
 				continue
 			}
@@ -133,7 +133,7 @@ func (r *round) planCaches() {
 		s.lastEasyRoom = r.easyRoom(s)
 		switch capacity := r.trimCaches(s, usual); {
 		case overrun:
-			r.noteOverrun(s)
+			r.noteOverrun(s, usual)
 			short = append(short, r.overrunBy(s, capacity))
 		case s.counted() > capacity: // A strain that the members have shown says nothing of caches, and so only keeps those.
 			short = append(short, shortfall{s, min(surge*s.demand(), maxGrowth*capacity) - capacity})
@@ -157,7 +157,8 @@ func (r *round) mayGrowMuch(s *shard) bool {
 
 // noteOverrun remembers that the shard's holders carry less than the policy says,
 // or they would be overrun again once the caches were trimmed to it.
-func (r *round) noteOverrun(s *shard) {
+func (r *round) noteOverrun(s *shard, usual usualLoad) {
+	s.flooded = s.flooded || len(s.Caches) == 0 && usual.isSudden(s, s.heat)
 	s.strain, s.calmEpochs = max(s.strain, min(maxGrowth, s.heat.OverrunCores*float64(r.policy.MirrorReads)/s.heat.OverrunReads)), 0
 }
 
@@ -225,6 +226,10 @@ func (r *round) trimCaches(s *shard, usual usualLoad) (capacity float64) {
 		all += r.capacity(r.host(p))
 	}
 	capacity = r.membersCapacity(s)
+	// While a flood lasts, however small, it would overrun the primary again. Under fewCaches, the members would send the pages again.
+	if s.flooded && len(s.Caches) > 0 && headroom*s.counted() >= floodReads {
+		need = max(need, capacity+(all-capacity)*min(1, fewCaches/float64(len(s.Caches))))
+	}
 	s.needs[r.beat%steadyEpochs] = need
 	// After a full stop the reads that are counted say little.
 	restarted := len(s.Caches) > 0 && r.justRestarted(s)

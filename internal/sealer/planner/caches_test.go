@@ -398,3 +398,27 @@ func TestTheHomesStayWhenMostCachesGo(t *testing.T) {
 		t.Errorf("%d of %d caches stayed, and %d of %d homes", len(after), len(before), stayed, homes)
 	}
 }
+
+func TestASmallFloodKeepsAFewCachesUntilItEnds(t *testing.T) {
+	t.Parallel()
+	w, reads := newWorld(t, 240, 512), 700
+	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{MachinePercent: 75} }
+	w.run(2 * settleEpochs)
+	w.heat = func(p wire.Peer) []wire.Heat {
+		if s := w.Shard(0); slices.Contains(s.Caches, p) {
+			return []wire.Heat{{ReadsPerSecond: uint32(reads / len(s.Caches)), BusyPercent: 75}}
+		} else if len(s.Caches) == 0 && p == s.Primary {
+			return []wire.Heat{{ReadsPerSecond: uint32(reads), Overrun: reads > floodReads}}
+		}
+		return nil
+	}
+	for range 6 * calmEpochs {
+		if w.run(1); len(w.Shard(0).Caches) < fewCaches {
+			t.Fatalf("while the flood lasted it had %d caches", len(w.Shard(0).Caches))
+		}
+	}
+	reads = 100
+	if w.run(3 * calmEpochs); len(w.Shard(0).Caches) > 0 {
+		t.Errorf("after the flood it has %d caches", len(w.Shard(0).Caches))
+	}
+}

@@ -204,8 +204,8 @@ func TestSlowHoldersGetCachesOnOtherMachinesAndKeepThem(t *testing.T) {
 	if len(machines) != 3+ledger.MaxCaches || len(serversOf(w.Shard(0))) != len(machines) {
 		t.Fatalf("got the holders %v, want %d on as many machines", serversOf(w.Shard(0)), 3+ledger.MaxCaches)
 	}
-	if w.run(5 * calmEpochs); len(serversOf(w.Shard(0))) != 12*headroom || w.counts[ledger.AddCache] != ledger.MaxCaches {
-		t.Errorf("got the holders %v after %v, want %v and no second copying", serversOf(w.Shard(0)), w.counts, 12*headroom)
+	if w.run(5 * calmEpochs); len(serversOf(w.Shard(0))) != max(12*headroom, 3+fewCaches) || w.counts[ledger.AddCache] != ledger.MaxCaches {
+		t.Errorf("got the holders %v after %v, want %v and no second copying", serversOf(w.Shard(0)), w.counts, 3+fewCaches)
 	}
 	w.heat = nil
 	if w.run(calmEpochs + 2); len(w.Shard(0).Caches) > 0 {

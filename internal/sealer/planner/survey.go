@@ -55,6 +55,7 @@ type trend struct {
 
 	needs        [steadyEpochs]float64 // the capacity that it needed in each of the last epochs
 	lastEasyRoom float64
+	flooded      bool    // its caches came for a sudden flood
 	usualReads   float64 // a second, averaged over usualEpochs; zero until the first plan
 
 	splitEpochs uint64 // for which a split has been reserved
@@ -80,7 +81,7 @@ func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[me
 // divide makes t the trend of the lower half of a split, and returns the upper's.
 func (t *trend) divide() (upper trend) {
 	t.reports, t.outgrown, t.mostRecords = 0, false, 0
-	upper = trend{repairing: t.repairing, growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
+	upper = trend{repairing: t.repairing, flooded: t.flooded, growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
 	if t.fromLog, upper.fromLog = t.narrow, t.narrow; t.narrow {
 		t.load, t.growth = 0, 0 // Appends go on in the upper half.
 	} else {

@@ -53,8 +53,11 @@ func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
 // standsOut reports whether a shard that has no caches is to get some for its heat. A flood gets them at
 // once even on full machines, since its usual readers could not have saved up so many reads.
 func (u usualLoad) standsOut(s *shard, heat health.Heat) bool {
-	sudden := s.usualReads > 0 && heat.OverrunReads >= max(suddenFactor*s.usualReads, max(floodReads, u.served)*heat.OverrunCores) && !u.swamped
-	return heat.Overrun > 0 && (sudden || !u.explains(heat) && !u.ordinary(s.reads))
+	return heat.Overrun > 0 && (u.isSudden(s, heat) || !u.explains(heat) && !u.ordinary(s.reads))
+}
+
+func (u usualLoad) isSudden(s *shard, heat health.Heat) bool {
+	return s.usualReads > 0 && heat.OverrunReads >= max(suddenFactor*s.usualReads, max(floodReads, u.served)*heat.OverrunCores) && !u.swamped
 }
 
 // noteReads follows each plan.
