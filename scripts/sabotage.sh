@@ -836,6 +836,9 @@ guard "an archive's check of top openings" internal/archivist TestNothingFalseIs
 guard "an archive's check of a page list" internal/archivist TestNothingFalseIsStored \
 	internal/archivist/pull.go 'data[0] != c.Data' 'len(data) == 0'
 
+guard "an archive's check of several page lists at once" internal/archivist TestNothingFalseIsStored \
+	internal/archivist/deltas.go 'err == nil && arrive' 'err == nil || arrive'
+
 guard "an archive's check of pages" internal/archivist TestNothingFalseIsStored \
 	internal/archivist/volume/check.go 'c.failed = append(c.failed, p.index)' ''
 

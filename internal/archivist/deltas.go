@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardroot/shardroot/internal/archivist/volume"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
@@ -92,16 +94,19 @@ func (p *puller) askDeltas(ctx context.Context, turn int, node wire.Peer, left [
 		}) != nil {
 			break
 		}
-		var soon []*change
+		var given, soon []*change
 		for i := range reply.All {
 			if c, delta := left[i], &reply.All[i]; delta.Soon && time.Now().Before(until) {
 				soon = append(soon, c)
 			} else if delta.Soon {
 				late = append(late, c)
 			} else {
-				c.delta, c.lister = delta, node
-				next(c)
+				c.delta, c.lister, given = delta, node, append(given, c)
 			}
+		}
+		p.takeAllEdits(given)
+		for _, c := range given {
+			next(c)
 		}
 		if left = slices.Concat(left[len(reply.All):], soon); len(soon) > 0 {
 			wait.For(ctx, p.pause()/soonTries)
@@ -111,6 +116,25 @@ func (p *puller) askDeltas(ctx context.Context, turn int, node wire.Peer, left [
 		next(c)
 	}
 	return late
+}
+
+// takeAllEdits gives some changes the lists from their deltas, if all those pass one check. Otherwise takeEdits tries each.
+func (p *puller) takeAllEdits(changes []*change) {
+	var moves []commitment.Move
+	var sealed []commitment.Point
+	lists := map[*change]*volume.List{}
+	for _, c := range changes {
+		if c.slice == nil || len(c.delta.Edits) == 0 {
+			continue
+		} else if list, err := c.older.With(p.params.Shape, c.SealedShard, c.delta.Edits); err == nil {
+			moves, sealed, lists[c] = append(moves, c.moveTo(list)), append(sealed, c.Data), list
+		}
+	}
+	if arrive, err := commitment.Arrive(moves, sealed); err == nil && arrive {
+		for c, list := range lists {
+			c.list = list
+		}
+	}
 }
 
 // takeEdits reports whether c's delta has given it a list. If not, it drops the delta.

@@ -361,13 +361,18 @@ func (p *puller) listFrom(peer wire.Peer, c *change, withBase bool) (list *volum
 	return list, nil
 }
 
-// checkList returns nil if list gives the sealed commitment.
-func (c *change) checkList(list *volume.List) error {
+// moveTo returns how the shard's commitment comes to be that of a list.
+func (c *change) moveTo(list *volume.List) commitment.Move {
 	move := commitment.Move{Slice: c.slice, To: list.Values}
 	if c.continues() {
 		move.Data, move.From = c.before.Data, c.older.Values
 	}
-	data, err := commitment.MoveData([]commitment.Move{move})
+	return move
+}
+
+// checkList returns nil if list gives the sealed commitment.
+func (c *change) checkList(list *volume.List) error {
+	data, err := commitment.MoveData([]commitment.Move{c.moveTo(list)})
 	if err != nil {
 		return own(err)
 	} else if data[0] != c.Data {
