@@ -96,3 +96,19 @@ func TestKnownABackfillLeavesEveryCopyCurrentOnNarrowLinks(t *testing.T) {
 	}
 	known.Bug(t, "backfill-floods-narrow-links", shown)
 }
+
+// The first shard's links have time for about 45 of these in an interval, and the other shard has a twentieth of their bytes.
+func TestKnownTransactionsGoOnWhileTheyFillTheLinks(t *testing.T) {
+	const each, intervals = 45, 25
+	s := newSharedStorm(t)
+	narrowest := s.Narrow[[2]wire.Peer{1, 2}]
+	for link := range s.Narrow {
+		s.Narrow[link] = narrowest
+	}
+	s.appealFor(intervals*s.interval, s.bulky(each))
+	var shown error
+	if len(s.taken) < each*intervals/3 {
+		shown = fmt.Errorf("%d of %d transactions were sealed", len(s.taken), each*intervals)
+	}
+	known.Bug(t, "full-links-stop-transactions", shown)
+}
