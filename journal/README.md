@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (42)
+## Bugs: open (43)
 
 ### Lost data
 
@@ -39,6 +39,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With 400 ms between machines, most transactions are refused though none shares a key](bugs/far-nodes-refuse-transactions.md)
 - [One sealer's fast timer can be taken for a step of the clocks](bugs/fast-timer-lists-a-false-step.md)
 - [In shards of few slots, plain writes still slow the transactions that share no key with them](bugs/few-slots-slow-other-transactions.md)
+- [Where transactions fill all the links, few of them land](bugs/full-links-stop-transactions.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [At the full size, a hot shard's start and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)

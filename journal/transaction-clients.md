@@ -41,7 +41,7 @@ so any publisher could then delay another's plain writes.
 | The search for a bad delta bisects down to single ones, so a liar's 1,024 would cost the seal 2,047 checks. | `CheckLists` stops at the shard. Each round of checks takes at most about 8,192 offers for each core. |
 | A hand-back needs a member that holds the sealed cut, and nobody holds a commit batch yet. | The seal leaves that shard's offers out, as it does those of a shard with a grant or a boot on its way. |
 
-The choice and the sums run on the leader's loop just before the seal. `BenchmarkChoice` took 88 to 96 ms for 82,000 offers in 8,192 shards, on a busy machine. That delays the root by as much.
+The choice and the sums then ran on the leader's loop just before the seal, and [now run in a job](choice-in-a-job.md). `BenchmarkChoice` took 88 to 96 ms for 82,000 offers in 8,192 shards, on a busy machine. That delays the root by as much.
 Checking only each shard's sum would cost a tenth of checking each delta, but would have to follow the choice, and a liar could make the leader choose again. It was not tried.
 
 ## Clients

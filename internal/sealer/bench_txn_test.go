@@ -16,7 +16,7 @@ import (
 // It also reports the share of the offers that are taken, and the largest that the nodes are told to shed, which they do not.
 func BenchmarkTransactions(b *testing.B) {
 	r := fullRegistry(b, 246)
-	for _, load := range []struct{ txns, late int }{{10_000, 0}, {10_000, 1}, {25_000, 0}} {
+	for _, load := range []struct{ txns, late int }{{10_000, 0}, {10_000, 1}, {10_000, 5}, {25_000, 0}} {
 		b.Run(fmt.Sprintf("txns=%d/late=%d", load.txns, load.late), func(b *testing.B) {
 			f := newFleet(b, r)
 			f.parts = newParts(r, load.txns, load.late)

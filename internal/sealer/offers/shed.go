@@ -11,7 +11,7 @@ import (
 // This file keeps the parts that wait in the whole registry to as many as the leader has time for (T11). Each costs
 // its loop time at every seal, and no node's own limits know of that. See journal/shedding.md.
 
-// partsPerCore is how many parts take about a quarter of an epoch of each of the leader's cores.
+// partsPerCore is how many parts take about a quarter of an epoch of each of the leader's cores, unless many are dropped (journal/choice-in-a-job.md).
 // Its loop has a share of that work, so only mostCores count.
 const partsPerCore, mostCores = 65_536, 4
 

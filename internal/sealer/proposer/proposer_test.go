@@ -20,10 +20,11 @@ import (
 type scene struct {
 	*ledgertest.Registry
 	*machinetest.Env
-	p       *proposer.Proposer
-	entries []*ledger.Entry // that were proposed
-	due     cadence.Kind
-	barred  bool
+	p        *proposer.Proposer
+	entries  []*ledger.Entry // that were proposed
+	due      cadence.Kind
+	barred   bool
+	choosing func() // unless nil, is called as a choice begins
 }
 
 func (s *scene) Leading() uint64            { return 1 }
@@ -36,10 +37,16 @@ func (s *scene) Propose(data []byte) bool {
 func (s *scene) Outlook(time.Duration) cadence.Outlook {
 	return cadence.Outlook{Due: s.due, BeatAt: time.Hour, NextAt: time.Hour}
 }
-func (s *scene) TookOver(time.Duration)                     {}
-func (s *scene) Tried(cadence.Kind, bool, time.Duration)    {}
-func (s *scene) Sealed(bool, bool, time.Duration)           {}
-func (s *scene) Granting(*ledger.Shard, time.Duration) bool { return false }
+func (s *scene) TookOver(time.Duration)                  {}
+func (s *scene) Tried(cadence.Kind, bool, time.Duration) {}
+func (s *scene) Sealed(bool, bool, time.Duration)        {}
+func (s *scene) Granting(*ledger.Shard, time.Duration) bool {
+	if s.choosing != nil {
+		s.choosing()
+	}
+	return false
+}
+
 func (s *scene) HandBacks(*ledger.Seal, failover.Attester, int, time.Duration) []ledger.Change {
 	return nil
 }
@@ -122,5 +129,30 @@ func TestItSealsOnlyWhenTheCadenceSaysAndOneEpochAtATime(t *testing.T) {
 	s.p.Applied(first, effects.Sealed)
 	if next := s.tick(cadence.Beat); next == nil || next.Epoch != 2 || next.Interim || len(next.Cuts) != 0 {
 		t.Errorf("the next seal is %+v, want epoch 2 without the cut that is sealed", next)
+	}
+}
+
+func TestT6NothingThatCouldUnfitACutIsProposedWhileItsTransactionsAreChosen(t *testing.T) {
+	s := newScene(t)
+	m := wire.Commitment(s.Commitments[0])
+	o := &wire.Offers{Epoch: 1, All: m, List: []wire.Offer{{Here: 1, Total: 1}}}
+	o.Hash = o.Sum()
+	for _, node := range []wire.Peer{1, 2} {
+		a := wire.Attestation{Generation: 1, Head: wire.Position{Seq: 1}, Commitment: m, Offers: o}
+		s.p.HearReport(s.Node(node), &wire.Report{Attestations: []wire.Attestation{a}})
+	}
+	s.choosing = func() {
+		s.choosing = nil
+		s.Post(func() {
+			s.p.Queue(failover.Work{Grants: []ledger.Grant{{Shard: 1}}})
+			s.p.Flush()
+		})
+	}
+	seal := s.tick(cadence.Beat)
+	if seal == nil || seal.Cuts[0].Second == nil {
+		t.Fatalf("the first entry is %+v, want the seal with its transaction", s.entries[0])
+	}
+	if s.p.Flush(); len(s.entries) != 2 || len(s.entries[1].Grants) != 1 {
+		t.Errorf("%d entries were proposed, want the seal and then the grant", len(s.entries))
 	}
 }
