@@ -254,6 +254,7 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 			wait = s.roundPause()
 		}
 	}
+	s.asker.Directory.Swamp().Shed()
 	return s.shed
 }
 

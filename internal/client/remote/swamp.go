@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,17 +23,21 @@ const (
 	// A client is swamped once the reads that wait have outgrown their last height by one in pileShare of those that began,
 	// in each of pileSteps in a row, and are as many as begin in those steps, or largePile.
 	pileStep, pileSteps, pileShare, largePile = 200 * time.Millisecond, 3, 100, 4096
-	// It stays so until no node has refused a read for swampMemory.
-	swampMemory = 5 * time.Second
-	// Meanwhile no read joins others that have waited for swampedWait at such a node. The client also adds swampedPause to each pause,
-	// for which the node saves up its share. Other clients thus seldom find that spent.
-	swampedWait, swampedPause = 8 * time.Millisecond, 50 * time.Millisecond
+	// It stays so while it fails one read in shedShare, and some node has refused one within swampMemory. Among many
+	// nodes a few always refuse, and the others have time for their reads.
+	shedShare, swampMemory = 5, 5 * time.Second
+	// Meanwhile no read joins others that have waited for swampedWait at such a node.
+	swampedWait = 8 * time.Millisecond
+	// A refusal also cuts the share of its reads that the node is sent to cutShare of what it was, once in a pileStep at most.
+	// That grows by shareGrowth a second.
+	cutShare, shareGrowth = 0.75, 0.1
 )
 
 // A Swamp tells whether a client's callers keep starting more reads than the nodes have time for. It is safe for concurrent use.
 // The zero value is ready, and a nil one is never swamped.
 type Swamp struct {
 	refusedAt, until atomic.Int64
+	shed             atomic.Int64 // in this step
 
 	mu     sync.Mutex
 	stepAt time.Duration
@@ -63,16 +68,14 @@ func (s *Swamp) endStep(at time.Duration) {
 	if s.least > s.height || 2*s.least < s.height {
 		s.height = s.least
 	}
-	if s.piling >= pileSteps && s.least >= min(pileSteps*s.begun, largePile) {
-		s.until.Store(int64(at + swampMemory))
+	sheds := int(s.shed.Swap(0))*shedShare >= s.begun && within(s.refusedAt.Load(), swampMemory, at)
+	if sheds || s.piling >= pileSteps && s.least >= min(pileSteps*s.begun, largePile) {
+		s.until.Store(int64(at + fullMemory))
 	}
 }
 
-func (s *Swamp) noteRefusal(at time.Duration) {
-	if s.refusedAt.Store(int64(at)); s.On(at) {
-		s.until.Store(int64(at + swampMemory))
-	}
-}
+// Shed notes a read that has failed since the client is swamped.
+func (s *Swamp) Shed() { s.shed.Add(1) }
 
 func within(then int64, d, at time.Duration) bool { return then != 0 && at-time.Duration(then) < d }
 
@@ -92,18 +95,35 @@ func (n *Node) Full(at time.Duration) bool { return within(n.fullAt.Load(), full
 
 func (n *Node) noteFull(at time.Duration) {
 	if n.fullAt.Store(int64(at)); n.directory != nil {
-		n.directory.swamp.noteRefusal(at)
+		n.directory.swamp.refusedAt.Store(int64(at))
 	}
+	if last := n.cut.Load(); n.directory.Swamp().On(at) && (last == nil || at-last.at >= pileStep) {
+		n.cut.Store(&cut{at, cutShare * last.shareAt(at)})
+	}
+}
+
+// A cut is the share of a swamped client's reads that a node was to be sent at some time.
+type cut struct {
+	at    time.Duration
+	share float64
+}
+
+func (c *cut) shareAt(at time.Duration) float64 {
+	if c == nil || at-c.at >= swampMemory {
+		return 1
+	}
+	return min(1, c.share+shareGrowth*(at-c.at).Seconds())
 }
 
 func (n *Node) pause(at time.Duration) time.Duration { return time.Duration(n.pausedUntil.Load()) - at }
 
 // NoTime returns the failure of a swamped client's read that n could not serve in time, or else nil.
 func (n *Node) NoTime(at time.Duration) error {
-	if !within(n.fullAt.Load(), swampMemory, at) || n.pause(at) <= 0 && !n.Refusing(at) && n.SilentFor(at) < swampedWait && !n.latestReads.stands(at) {
-		return nil
+	if within(n.fullAt.Load(), swampMemory, at) && (rand.Float64() >= n.cut.Load().shareAt(at) ||
+		n.pause(at) > 0 || n.Refusing(at) || n.SilentFor(at) >= swampedWait || n.latestReads.stands(at)) {
+		return n.errNoTime()
 	}
-	return n.errNoTime()
+	return nil
 }
 
 // stands reports whether the reads in q wait for more than company.
@@ -137,10 +157,7 @@ func (n *Node) fetchInTurn(ctx context.Context, fetch func() ([]byte, error)) ([
 		if n.noteFull(at); refusal.wait <= 0 || refusal.wait >= maxPause || !first && !within(n.heardAt.Load(), maxPauses, at) {
 			return nil, err
 		}
-		if n.directory.swamp.On(at) {
-			n.pausedUntil.Store(int64(at + refusal.wait + swampedPause))
-			return nil, err
-		} else if n.pausedUntil.Store(int64(at + refusal.wait)); at-began >= maxPauses {
+		if n.pausedUntil.Store(int64(at + refusal.wait)); n.directory.swamp.On(at) || at-began >= maxPauses {
 			return nil, err
 		}
 	}

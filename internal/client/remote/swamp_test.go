@@ -23,11 +23,12 @@ func TestOnlyCallersWhoOutrunFullNodesSwampAClient(t *testing.T) {
 		begin, end     flow
 		fullFrom       time.Duration // nodes refuse some reads from then on
 		from, to       time.Duration // it is swamped no later, and for no longer
+		by             time.Duration // how much sooner than that it may end, beyond two seconds
 		neverIsSwamped bool
 	}{
 		"three times too many": {begin: steady(30), end: steady(10), from: 1500 * time.Millisecond, to: length},
-		"and then few":         {begin: until(10*time.Second, 30, 5), end: steady(10), from: 1500 * time.Millisecond, to: 16 * time.Second},
-		"a few too many":       {begin: steady(33), end: steady(32), from: 5 * time.Second, to: length},
+		"and then few":         {begin: until(10*time.Second, 30, 5), end: steady(10), from: 1500 * time.Millisecond, to: 12 * time.Second},
+		"a few too many":       {begin: steady(33), end: steady(32), from: 5 * time.Second, to: length, by: 5 * time.Second},
 		"nodes that keep up":   {begin: steady(10), end: steady(10), neverIsSwamped: true},
 		"nodes with no writes": {begin: steady(30), end: steady(10), fullFrom: length, neverIsSwamped: true},
 		"a stall":              {begin: steady(10), end: until(3*time.Second, 0, 12), fullFrom: 3 * time.Second, neverIsSwamped: true},
@@ -38,12 +39,14 @@ func TestOnlyCallersWhoOutrunFullNodesSwampAClient(t *testing.T) {
 		var s Swamp
 		var first, last time.Duration
 		for at, pile := tick, 0; at < length; at += tick {
-			if at >= test.fullFrom && pile+test.begin(at, pile) > test.end(at, pile) {
-				s.noteRefusal(at)
+			if at >= test.fullFrom {
+				s.refusedAt.Store(int64(at))
 			}
 			for range test.begin(at, pile) {
 				if s.Begin(pile, at); !s.On(at) || pile < test.end(at, pile) {
 					pile++
+				} else {
+					s.Shed()
 				}
 			}
 			if pile = max(0, pile-test.end(at, pile)); s.On(at) {
@@ -52,7 +55,7 @@ func TestOnlyCallersWhoOutrunFullNodesSwampAClient(t *testing.T) {
 				}
 			}
 		}
-		if test.neverIsSwamped != (first == 0) || first > test.from || last > test.to || last < test.to-2*time.Second {
+		if test.neverIsSwamped != (first == 0) || first > test.from || last > test.to || last < test.to-test.by-2*time.Second {
 			t.Errorf("%s: it was swamped from %v to %v", name, first, last)
 		}
 	}

@@ -18,16 +18,18 @@ const (
 	pressedShare = 0.5
 	// In a rush they keep rushShare beside any job. Most would be refused anyway, and are better kept away until it is over.
 	rushShare = 0.08
-	// Reads of low priority have what the others leave of half of that, and at least leastLowShare.
+	// Reads of low priority have what the others leave of half of that, and at least leastLowShare, or all that half if it is pressed.
 	leastLowShare = 0.15
 	// The process is taken to get at least leastGot of its cores. While it is pressed, its reads and jobs are taken to get leastCounted.
 	leastGot, leastCounted = 0.1, 0.03
 	// A read is refused unless its turn comes within maxReadWait. It is told to come back after maxRetryAfter at most.
 	maxReadWait, maxRetryAfter = 100 * time.Millisecond, time.Second
-	// Reads are swamped once they have been past their share for swampTime, but for gaps of under swampGap. Waiting then makes
-	// all of them late, and serves no more. So none waits, and those that are refused stay away until a share of swampRest is saved up.
-	// That lasts until they have kept to it for swampMemory.
-	swampTime, swampGap, swampRest, swampMemory = 400 * time.Millisecond, 200 * time.Millisecond, 5 * time.Millisecond, time.Second
+	// Reads are swamped once they have been past their share for swampTime, but for gaps of under swampGap, and until they
+	// have kept to it for swampMemory. Waiting then makes all of them late, and serves no more, so none waits.
+	swampTime, swampGap, swampMemory = 400 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second
+	// They may owe swampDebt instead. The more they owe, the more are refused, for swampRest to fullRest. The first
+	// few tell heavy readers to send fewer, before light ones are held up (journal/refusing-reads.md).
+	swampDebt, swampRest, fullRest = 500 * time.Millisecond, 4 * time.Millisecond, 40 * time.Millisecond
 	// requestPrice is about what HTTP takes for one request. Beyond it the handler waits, or does work that it charges itself.
 	// In a process that is pressed, the waits and the switches of threads bring that to pressedPrice.
 	requestPrice, pressedPrice = 40 * time.Microsecond, 120 * time.Microsecond
@@ -50,6 +52,7 @@ type Gate struct {
 	pressed               atomic.Bool // as the Turns are
 	swamped, rushing      atomic.Bool
 	all, low              tally
+	thinned               atomic.Int64 // the refusals that have been due, in parts
 	forReads              atomic.Int64 // the part of the jobs' CPU time that reads were charged
 	holds, heldAtLast     atomic.Int64 // the waits that it has asked for, in all and at the last Crowded
 
@@ -223,11 +226,11 @@ func (g *Gate) Delay() time.Duration {
 	if g == nil {
 		return 0
 	}
-	// Even refusals must keep to the share.
-	if wait, _ := g.waits(&g.all); !g.swamped.Load() || wait > maxReadWait {
-		return wait
+	wait, _ := g.waits(&g.all)
+	if g.swamped.Load() {
+		return max(0, wait-g.mostOwed()-maxReadWait) // Even refusals must keep to the share.
 	}
-	return 0
+	return wait
 }
 
 // Shed is told for how long some reads have been left so. Unless they are to be served, it returns a time after which to come back.
@@ -238,11 +241,31 @@ func (g *Gate) Shed(waited time.Duration) (retryAfter time.Duration) {
 	case waited > maxReadWait:
 		return min(waited, maxRetryAfter)
 	case g.swamped.Load():
-		if wait, _ := g.waits(&g.all); wait > 0 {
-			return min(wait+swampRest, maxRetryAfter)
-		}
+		wait, _ := g.waits(&g.all)
+		return g.thin(wait)
 	}
 	return 0
+}
+
+// mostOwed is zero while the jobs are rushed, since readers had then better stay away.
+func (g *Gate) mostOwed() time.Duration {
+	if g.rushing.Load() {
+		return 0
+	}
+	return swampDebt
+}
+
+// thin returns after what time a swamped read is to come back, or zero if it is served, while reads owe so much.
+func (g *Gate) thin(owed time.Duration) (retryAfter time.Duration) {
+	const whole = 1 << 20
+	if most := g.mostOwed(); owed > most {
+		return min(owed-most+fullRest, maxRetryAfter)
+	}
+	part := float64(owed) / float64(swampDebt)
+	if due := int64(part * part * whole); g.thinned.Add(due)%whole >= due {
+		return 0
+	}
+	return swampRest + scale(fullRest-swampRest, part*part)
 }
 
 // Holding reports whether the jobs are behind.
@@ -270,10 +293,10 @@ func (g *Gate) Crowded() (held bool, share float64) {
 
 func (g *Gate) await(a *tally) (retryAfter time.Duration) {
 	wait, queued := g.waits(a)
-	if wait+queued > maxReadWait || g.s.clock != nil {
+	if a == &g.all && g.swamped.Load() {
+		return g.thin(wait)
+	} else if wait+queued > maxReadWait || g.s.clock != nil {
 		return min(wait+queued, maxRetryAfter)
-	} else if wait > 0 && a == &g.all && g.swamped.Load() {
-		return wait + swampRest
 	} else if wait > 0 {
 		a.waiting.Add(1)
 		time.Sleep(wait)
@@ -313,12 +336,12 @@ func (g *Gate) look(now time.Duration) {
 	g.follow(now)
 	// Jobs that wait for a core take all that the process can get, which is less than its cores if it shares them.
 	var got, divided float64
-	beside := batchShare
+	beside, lowShare := batchShare, leastLowShare
 	if s.turns.Lag() > g.slack {
 		got = max(g.got.cores, leastGot*float64(s.cores))
 		// What is not counted is the overhead of both, in the loop, the kernel and the collector. It must not all come out of the jobs' share.
 		if divided = got; s.turns.pressed {
-			divided, beside = max(g.jobs.cores+g.reads.cores, leastCounted*float64(s.cores)), pressedShare
+			divided, beside, lowShare = max(g.jobs.cores+g.reads.cores, leastCounted*float64(s.cores)), pressedShare, pressedShare/2
 		}
 	}
 	wanted, vital := s.turns.Wanted(), min(len(s.turns.running[machine.Vital]), s.cores)
@@ -329,7 +352,7 @@ func (g *Gate) look(now time.Duration) {
 	}
 	g.kept.settle(&g.all, now-g.paidAt, free+share)
 	g.lesser.settle(&g.all, now-g.paidAt, free+share/2)
-	g.lowest.settle(&g.low, now-g.paidAt, divided*leastLowShare)
+	g.lowest.settle(&g.low, now-g.paidAt, divided*lowShare)
 	g.paidAt = now
 	if gap := now - g.owingAt; gap > swampMemory || gap > swampGap && !g.swamped.Load() {
 		g.owingSince = now
