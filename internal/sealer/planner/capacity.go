@@ -58,6 +58,7 @@ type pace struct {
 	carried, measured    float64
 	pressed              bool    // it is behind for a reason of its own, or has a slow disk
 	delay                float64 // averaged
+	suspect              bool    // it seemed to be so at the last plan
 	unreachable, lagging bool
 	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
 	forgiveFrom          uint64 // the end of its probation
@@ -100,6 +101,8 @@ func (r *round) weighPaces() {
 		now, margin := r.health.Delay(n.Node), doubtMargin*float64(doubt)
 		// Readers would take whatever time a surging node's primaries left, and more caches are on their way.
 		n.Behind = n.Behind && !h.surging && now > max(health.Behind+2*margin, ownFactor*max(medianNow, r.medianDelay))
+		// On a dense node one stall, as for a collection, can fill two gaps and so one plan.
+		n.Behind, p.suspect = n.Behind && (p.suspect || doubt <= busyDoubtPlans), n.Behind
 		if doubt > 0 { // Helping a peer is then no excuse, since large shards take minutes to copy.
 			n.SlowProcessor = h.delay > max(health.Slow+margin, lastingFactor*r.medianDelay) && now > max(health.Slow, medianNow) && !r.health.Starting(n.Node)
 		}

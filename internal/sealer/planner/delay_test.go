@@ -24,12 +24,18 @@ func delayedWorld(t *testing.T, usual float64, slowness map[wire.Peer]float64) *
 }
 
 // Its rounds take as long as it needs, so it has no queue and nothing but the delay shows it.
-func TestAFullNodeLosesLargeShardsAtOnce(t *testing.T) {
+func TestAFullNodeLosesLargeShardsAtItsSecondPlan(t *testing.T) {
 	slowness := map[wire.Peer]float64{}
 	w := delayedWorld(t, 0.35, slowness)
+	slowness[1] = 6
+	w.run(1)
+	clear(slowness)
+	if w.run(10); w.counts[ledger.Prefer] > 0 {
+		t.Errorf("%d primaries moved for one stall", w.counts[ledger.Prefer])
+	}
 	slowness[1] = 4
-	if w.run(2); w.delay(1) > 0.5 {
-		t.Errorf("after one plan and its hand-backs it leads %d shards", w.leads(1))
+	if w.run(3); w.delay(1) > 0.5 {
+		t.Errorf("after two plans and their hand-backs it leads %d shards", w.leads(1))
 	}
 	w.run(100)
 	if w.movesNothingIn(50); w.delay(1) > 0.65 || w.leads(1) == 0 {
@@ -53,7 +59,7 @@ func TestPrimariesSoonReturnToANodeThatWasOnlyBrieflyBehind(t *testing.T) {
 	slowness := map[wire.Peer]float64{}
 	w := delayedWorld(t, 0.2, slowness)
 	slowness[1] = 10
-	w.run(2)
+	w.run(3)
 	clear(slowness)
 	if w.run(30); w.leads(1) < 32*2/3 {
 		t.Errorf("after a minute it leads %d shards, and a mean node 32", w.leads(1))
