@@ -49,7 +49,7 @@ class Machine:
 
 def read(folder: Path, start: float, end: float) -> Machine:
     machine = Machine(folder.name)
-    for path in folder.iterdir():
+    for path in (p for p in folder.iterdir() if ".pb" not in p.suffixes):
         data = path.read_bytes()
         for line in (gzip.decompress(data) if path.suffix == ".gz" else data).decode(errors="replace").splitlines():
             if line.startswith('{"machine"'):
