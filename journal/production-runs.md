@@ -22,7 +22,7 @@ The same registry ran five builds in an hour, while the fixes came. **Each cell 
 
 ## What 24 dense nodes showed
 
-| | d1e90294 | After 25 minutes of fixes | 35 minutes | 45 minutes | 60 minutes |
+| | d1e90294 | The second build | The third | The fourth | The fifth |
 |---|---|---|---|---|---|
 | The registry load alone | | | | 28,300 sealed a second, none late, at 255 us each | 39,700, none late, at 207 us |
 | The mix: late plain writes, kept writes and transactions | 0.3 to 1.8%; **40 to 56%; 81 to 91%,** and up to a quarter refused | | 0.1 to 2.6%; none; 1 to 3% | 0.4 to 13%; up to 4%; 1 to 13% | With 2,000 hot reads: 0.1 to 0.8%; none; 1 to 3% |
@@ -34,7 +34,7 @@ The same registry ran five builds in an hour, while the fixes came. **Each cell 
 | A power cut everywhere: until under 1% of the writes are late | 147 s | | Three tries, with other rules for the checks: none in 130 s | 118 s | 80 s |
 | When half, 90% and the last of the nodes served 95% of their replicas | 81, 103, 104 s | | | 73, 101, 105 s | 28, 44, 64 s |
 
-`bench` judged 50 million sealed writes, and found no wrong answer. Five histories had 97,895 sealed writes. Their one violation was that the archive was behind at the very end, when its disk was full.
+`bench` judged over 50 million sealed writes, and found no wrong answer. Five histories had 97,895 sealed writes. Their one violation was that the archive was behind at the very end, when its disk was full.
 
 1. **The mix no longer collapses,** and light publishers came through the last overload nearly unharmed. Writes that were taken still waited up to 10 s.
 2. **Relief made the first loss worse.** It chased noise, with 15 moves a second, and each new primary read its pages from the disk. The second loss was on machines that the hot shard had already filled.
