@@ -120,6 +120,8 @@ and any other 1.6. Nodes also report the memory that is left for replicas, and w
 
 ## The thresholds
 
+The measures and the handicap above have since given way to [one delay and a quota](one-delay.md).
+
 A node whose processor or disk is much slower than the others' hands over primaries within about ten seconds, and replicas
 too if that lasts a minute, or sooner if it still cannot keep up. They come back gradually once it keeps up.
 A node that keeps losing its shards' newest cuts for 30 s, as behind a thin link, is `lagging` in `status`. It gives up those replicas until it keeps up, unless over a quarter of the nodes lag.

@@ -41,4 +41,8 @@ Batches of 0.8, 0.9 and 1.1 s made 1.4 to 14% late after the loss, and none befo
 **What did not show it.** We also had the simulation's jobs share their core, on equally busy nodes, and charged each copy's receiver 10 to 30 s in turns of 10 ms. Where the load kept the limit
 without a fault, it kept it during the copies too. That model left out the sender, the disk, the tunnels and the kernel, and was not kept.
 
-**What is left.** The cause at the full size is not known. It may be the wait for slow members, or the work of the copies, or both. No test has the refusals, or the rise after the machines' return.
+**Narrowed.** A learner that is whole now takes its seat if a remaining member is slow, which `TestALearnerTakesOverTheAttestingFromABusyMachine` shows. The test of this bug now has copies that take long, and 5% of its writes are late.
+A node that is slow with sending large copies also gives up primaries, and a copy comes from the less busy member. On twelve small nodes with one off and two slow, 2% were late in the worst 10 s, from 4.4%, in one run each.
+
+**What is left.** On 24 dense machines that were 60% busy, losing two filled all the others, and 25 to 53% of the writes were late. [The cause there is the lack of cores](../one-delay.md#what-stands-in-the-way), to which the copies add.
+No test has the refusals.

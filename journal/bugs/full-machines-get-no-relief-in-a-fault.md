@@ -18,4 +18,4 @@ Test: `TestAQuarterOfTheNodesAreRelievedIfTheOthersHaveTheTime`, `TestANodeThatI
 No shard goes to a member that is behind itself, unless clients cannot reach its primary.
 
 **Cost.** More primaries move during a fault, and each starts cold. A lost node may come back to fewer shards, until they are evened out. This was shown on the planner and in the simulation, and not on many machines.
-[What is left](../one-delay.md) is to judge all this by one measured delay.
+All this is now judged by [one measured delay](../one-delay.md), which also says what those machines showed.

@@ -11,9 +11,13 @@ import (
 // This file compares the nodes' paces. A node is slow only beside the others: when
 // all are busy, or share one disk, moving shards among them would help nobody.
 
-// Delays are given as shares of wire.Settings.MostDelay. From Slow on a node's batches begin to miss
-// their seals. One that is Behind needs more time than there is.
-const Slow, Behind = 0.65, 1
+// Delays are given as shares of wire.Settings.MostDelay.
+const (
+	// Slow is the delay from which a node's batches begin to miss their seals.
+	Slow = 0.65
+	// Behind is that from which it needs more time than there is.
+	Behind = 1
+)
 
 const (
 	// LeadCost is the work of leading a shard, reads included, when holding it is 1.
