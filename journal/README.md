@@ -95,7 +95,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (833)
+## Bugs: fixed (834)
 
 ### Lost data
 
@@ -776,6 +776,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A power cut soon after a machine's first start empties its keys, and the manual's steps do not bring it back](bugs/power-cut-empties-first-folder.md)
 - [After a power cut, nodes on sound disks reported damage](bugs/power-cut-reports-false-damage.md)
 - [After a power cut, a watch's file could fail every import](bugs/power-cut-spoils-a-watchs-file.md)
+- [After a preload, some nodes lead next to nothing for minutes, and the others cannot be relieved](bugs/preload-leaves-primaries-uneven.md)
 - [A dishonest primary could let through only the transactions that are appealed](bugs/primary-offers-only-appeals.md)
 - [A Node.js program with a wrong clock ended in the middle of its first write](bugs/publisher-exits-while-it-waits.md)
 - [The manual's purge did nothing if the roots had paused in that minute](bugs/purge-after-a-pause-keeps-the-value.md)
@@ -1057,7 +1058,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Seeing trouble](observability.md)
 - [One account of memory](one-account.md)
 - [One commitment for all of a shard's offers](one-commitment.md)
-- [Toward one measured delay for each node](one-delay.md)
+- [One measured delay for each node](one-delay.md)
 - [Running only one format](one-format.md)
 - [A hot shard's mirrors come in one wave](one-wave.md)
 - [One way in for a proof](one-way-in-for-a-proof.md)

@@ -4,7 +4,7 @@ Kind: broken promise
 Found by: a benchmark of [slow nodes](../one-delay.md)
 Test: `TestPrimariesSoonReturnToANodeThatWasOnlyBrieflyBehind`, `TestIdleNodesRelieveASlowOneThoughTheyLeadMuch`
 
-**How it showed.** After a preload, three of twelve like nodes led 6 shards and the others about 20. Three of those then became slow, and one still led 13 after 24 s. In another run on that registry, 14 to 22% of the writes stayed late.
+**How it showed.** After a preload, three of twelve like nodes led 6 shards and the others about 20. Three of those then became slow, and one still led 13 after 20 s. In another run on that registry, 14 to 22% of the writes stayed late.
 
 **Cause.** A node that had been behind counted as leading two mean nodes' primaries more. It lost that only after a minute, and then over two more. Meanwhile the others were at a quarter over the mean, and so could take no more.
 

@@ -32,4 +32,4 @@ Each stall was too short to shun the node for, and hedges are rationed. The clie
 `TestKnownAVerySlowMachineMakesNoWriteLate` shows it in the simulation, with jobs that take fifty times as long.
 
 **With [one delay for each node](../one-delay.md)** such a node is seen within two seconds, and its shards move with the next beat, or the one after if they are large. Beside three slow nodes of twelve, 0.3 to 1.1% of the writes of 40 s were late, from 1.5 to 2.6%.
-The slowest still took 4.1 to 5.8 s, and [no move can bring that to 3](../one-delay.md#what-stands-in-the-way). In the simulation it takes 3.6 s.
+The slowest still took 4.1 to 5.8 s, and by our estimate [no move can bring that to 3](../one-delay.md#what-stands-in-the-way). In the simulation it takes 3.6 s.
