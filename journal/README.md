@@ -46,7 +46,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [An idle watch makes several requests an epoch](bugs/idle-watch-repeats-its-request.md)
 - [On a slow uplink, a transaction within the limits is refused](bugs/large-txn-fails-on-a-slow-uplink.md)
-- [Two-core sealers take under half of 10,000 transactions a second](bugs/leader-sheds-transactions.md)
+- [Two-core sealers took under half of 10,000 transactions a second, and a sudden load reaches the leader whole](bugs/leader-sheds-transactions.md)
 - [With fsyncs of 0.7 to 0.8 s, transactions that share no key are refused as conflicts](bugs/lone-txns-fail-on-slow-disks.md)
 - [After one pause of a node, a light Go client's refusals take twice as long](bugs/one-pause-marks-link-slow.md)
 - [A node that is out of inodes keeps saying that it has room](bugs/out-of-inodes-flaps.md)
@@ -95,7 +95,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (834)
+## Bugs: fixed (835)
 
 ### Lost data
 
@@ -849,6 +849,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One `remove` after another takes all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-in-a-row.md)
 - [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [An overloaded node shared its room among connections, so a publisher with eight got eight shares](bugs/shares-go-by-connection.md)
+- [An idle leader shed half of what three nodes could take](bugs/shedding-halves-a-small-registry.md)
 - [Transactions on few nodes are never shed, and a light publisher pays for a heavy one](bugs/shedding-is-unfair.md)
 - [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)
 - [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
@@ -975,6 +976,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Changes since b9282241, in full](changes-since-b9282241.md)
 - [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
 - [An independent check after the work on speed](check-after-speed.md)
+- [The leader's choice of transactions, in a job](choice-in-a-job.md)
 - [Repair by risk](churn.md)
 - [Bringing CI under twelve minutes](ci-time.md)
 - [The client: retries, freshness and speed](client.md)

@@ -79,7 +79,7 @@ We had guessed at a quadratic cost. There is none: it is a few lookups and a sor
 | **The leader names a share of fingerprints that all shards refuse (T11)** | Built. What is taken is whole, and what is refused costs the leader nothing |
 
 The leader counts the waiting parts that are not shed, and scales the share that it admits to its limit. It cuts at once, and grows by the square root, since growth shows only two seals later.
-The limit is 10,240 parts for each core. That is half of the load above, which [costs the leader 900 ms](transactions-at-full-size.md) of each epoch.
+The limit was 10,240 parts for each core, [until the choice moved to a job](choice-in-a-job.md). That is half of the load above, which [costs the leader 900 ms](transactions-at-full-size.md) of each epoch.
 
 `BenchmarkCalls` hears 246 backlogs and calls their turns. The nodes in it go on listing what is shed, which real ones do not. These are three runs on a busy machine.
 

@@ -54,6 +54,19 @@ On 60 real machines with 1,969 shards, the division took the sealers' openings f
 With 30,000 nodes a notice costs about 14 us and its socket: 4 to make, 6 to digest and sign, and 3.5 to encode. That is 41 ms on five sealers of two cores, and is what remains at that size.
 On real machines with 10,080 nodes, whose memory was cold, a notice took about 80 us with its socket. At that rate the last of 30,000 would leave about 250 ms after the first, though nodes with writes to answer go first.
 
+## The sealers' own part
+
+The last notice of the full size came 0.3 s after the seal, by the nodes' logs. Those include each node's own wait for its core. So the sealers now log their stages too, at the level `debug`.
+These are ms after the seal was due, as the median and the worst over all sealers and epochs. The first row is one run of `scripts/leader.sh` for 15 s, on an idle machine without IFMA.
+
+| | Proposed | Committed | View built | Last notice sent |
+|---|--:|--:|--:|--:|
+| 8,192 changing shards, 17 nodes, sealers of two cores | 6, 21 | 17, 41 | 89, 125 | 107, 175 |
+| 830 shards on 24 dense nodes, sealers of one core, with transactions; the median and the 99th percentile | 15, 55 | 39, 142 | 30, 135 | 48, 157 |
+
+**The limit of 55 ms is missed, and nothing was changed for it.** With IFMA, a sealer of `BenchmarkSeal` spends these ms of CPU between a proposal and its last notice: 18 to apply the seal, 19 on the top's sums, 20 to 50 on openings, 8 on the statement, and 26 on notices.
+That is 45 to 60 ms on two cores, and the 18 run on the loop alone. No one of them is large any more. With a tenth of the shards the slowest epochs still take 150 ms, so we take the tail for the hosts' and the disks'. The full size has yet to show that.
+
 ## Counted, and not built
 
 | Option | Why not |

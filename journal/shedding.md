@@ -30,4 +30,24 @@ Each level finds the most that any queue may have, such that all together fit. I
 - While the registry is overloaded, a liar's parts count against the queue that it names.
 - A node of 17d23150 refuses the largest share of every publisher's transactions, as it always has.
 - A backup sheds an appeal by its own last turns, and has none if it leads no waiting parts. So backups may disagree about one. That was read in the code, and is neither shown nor changed.
-- It has run on the leader's book and in the simulation, and not at the full size.
+- It has not run at the full size.
+
+## Under real overload
+
+With the limit of 10,240 parts a core, [three nodes sealed little over half of what 17d23150 did](bugs/shedding-halves-a-small-registry.md). So we made a build whose limit was 6,000 parts, and offered it 8,000 keys a second for 20 s.
+A part waits for about 1.3 epochs, so about 4,500 keys a second would fit. Each row is one run, and adds to the row before unless it was dropped.
+
+| Change | Keys sealed a second | The most parts at one seal |
+|---|--:|--:|
+| None | 2,021 | 23,218 |
+| A share grows by at most a tenth at a seal; dropped | 1,856 | 24,931 |
+| Nodes whose shares are within a factor of 1.5 of the median get the median | 2,405 | Not noted |
+| The Go client sends a shed transaction last | 2,456 | 27,782 |
+| Such a transaction does not count against the room for new ones | 3,356 | 31,321 |
+| A share grows by at most a ninth at a seal | 3,437 | 15,495 |
+
+The last three rows took any part that was refused twice for shed. The client now asks that all of a transaction's parts have been refused, since one whose partners wait elsewhere must go first. That was not timed again.
+
+The nodes' own shares had differed by up to 30 points, and up to half of the transactions lacked a part. With one share almost none did, at the seals after a cut.
+We had guessed that slower growth would end the swings. It only halves their height. Once its refused transactions pile up, the client still sends few new ones, so the leader sees no load, opens the share, and gets the pile at once.
+We did not find what holds the new ones back. The credit that refused parts use up is one suspect. Another is that a shard counts as down after 3 s of nothing but refusals.

@@ -1,16 +1,18 @@
-# Two-core sealers take under half of 10,000 transactions a second
+# Two-core sealers took under half of 10,000 transactions a second, and a sudden load reaches the leader whole
 State: open
 Kind: broken promise
 Found by: the full size, at `019b64c0`
-Test: `TestKnownTheLeaderTakesTenThousandTransactionsAnEpoch`
+Test: `TestT11ALeaderOfTwoCoresTakesTenThousandTransactionsAnEpoch`, `TestKnownASuddenLoadCostsTheLeaderNoMoreThanItsLimit`
 
 **How it showed.** At 8,192 shards, 10,000 transactions of four keys a second collapsed within ten seconds, on nodes that were 78% idle. Beside 227,000 plain writes, they made 60% of those late.
+Once the leader shed what it had no time for, two cores sealed about 3,600.
 
-**Cause.** Nothing bounded the parts that wait in the whole registry, and [each costs the leader's loop time at every seal](../one-commitment.md#the-collapse-at-the-full-size).
+**Cause.** Nothing bounded the parts that wait in the whole registry, and [each cost the leader's loop time at every seal](../one-commitment.md#the-collapse-at-the-full-size). The loop also did all the subtractions, and left out offers that were far cheaper to check than to drop.
 
-**What is done.** The leader has all shards refuse the same transactions, so that about 10,000 parts wait for each of its cores (T11). [It does so fairly](shedding-is-unfair.md).
+**What is done.** [The choice runs in a job](../choice-in-a-job.md), and the leader takes 65,536 waiting parts for each core. Beyond that it has all shards refuse the same transactions (T11), and [does so fairly](shedding-is-unfair.md).
 
 **What is left.**
 
-- At the full size, two cores sealed all of 4,000 such transactions a second, and about 3,600 of 10,000. The limit is a constant from profiles, and is not timed as the leader runs.
+- 10,000 and 25,000 a second have been sealed only with stand-ins for the nodes. The limit is a constant from profiles, and is not timed as the leader runs.
 - The first two seals of a sudden load, and those of a new leader, get all of it. They can still be late, and plain writes with them.
+- While the leader sheds, [its share swings](../shedding.md#under-real-overload), and about three quarters of what its limit allows is sealed.

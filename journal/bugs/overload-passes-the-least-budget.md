@@ -73,3 +73,7 @@ By counting, a sealer of 8,192 shards still starts with 160 MiB for its live dat
 
 `TestThousandsOfReplicasKeepToTheBudget` has the first test's load, and fails if any process passes its budget. It takes eight minutes, and runs only with `-least-budget`.
 In one run on two cores, with eight nodes, every process peaked at 230 to 232 MiB of 256. With five, which refuse puts, nodes reached 233 and sealers 208. That load has no faults.
+
+The leader's offers and backlogs counted for nothing, and take about 30 MB at 10,000 transactions a second. They are now charged, and it sheds what would take over a quarter of its memory.
+Three sealers of 256 MiB and 8,192 shards were then put on one core with four busy loops, for 45 s, under 5,000 writes and 1,000 transactions a second. They peaked at 231 to 232 MiB, with live heaps of 84 to 119 MB.
+Their nodes were overloaded, so only some shards changed in each epoch. That run does not show the earlier peaks either, and the count above still stands.

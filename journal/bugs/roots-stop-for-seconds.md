@@ -14,3 +14,6 @@ Found by: the recorder, in two of four runs on [many one-core machines](../full-
 The gaps are as `bench` saw them. One passed 3 s, on the older commit with 45 processes on six cores, and none came near 7. No answer was wrong, and no outcome unknown.
 
 The recorder may have been starved itself, as other load machines of that series were. That is a guess. Separate machines and their network were not tried.
+
+They since have been, on 24 dense nodes with five sealers of one core, through overloads, lost nodes and power cuts. In the three series whose sealers logged their stages, no seal was proposed over 0.31 s after it was due. That leaves out the cuts themselves.
+One cause of such gaps is known from the full size: [the leader's loop took seconds for transactions](../choice-in-a-job.md), and leaders changed. The recorder's few transactions are unlikely to have done that.

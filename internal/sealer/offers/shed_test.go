@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const (
@@ -181,6 +182,20 @@ func TestT11ALeaderOfTwoCoresTakesTenThousandTransactionsAnEpoch(t *testing.T) {
 	if shed := c.seal(c.backlogs(publisher{txns: 12_500}), true).turns[1].Shed; shed != 0 {
 		t.Errorf("it sheds %d%%", 100*int(shed)/wire.ShedParts)
 	}
+}
+
+func TestKnownASuddenLoadCostsTheLeaderNoMoreThanItsLimit(t *testing.T) {
+	c := newCrowd()
+	all, held := c.backlogs(publisher{txns: 50_000}), 0
+	for node := range all {
+		c.HearBacklog(&c.state, wire.Peer(node), &all[node], 0)
+		held += len(c.turns.backlogs[wire.Peer(node)].Parts)
+	}
+	var shown error
+	if held > 2*mostParts {
+		shown = fmt.Errorf("it holds %d parts, with time for %d", held, mostParts)
+	}
+	known.Bug(t, "leader-sheds-transactions", shown)
 }
 
 // BenchmarkCalls is what backlogs cost the leader's loop at each seal, even if the nodes go on listing what is shed.
