@@ -31,6 +31,8 @@ If that one stops a moment later and the primary loses its disk, the logs still 
 
 ## The order
 
+[A rush](rushed-start.md) has since taken the place of this order on loaded nodes.
+
 | Option | Until the limits hold, by a model of the shares above | |
 |---|--:|---|
 | All shards take writes at once, and batches go first | About 115 s | The checks get what the writes and the refusals leave |

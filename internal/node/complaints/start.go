@@ -7,7 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
-// This file decides when a node that has just started offers to lead a shard. See journal/power-cut.md.
+// This file decides when a node that has just started offers to lead a shard. See journal/power-cut.md and journal/rushed-start.md.
 
 const (
 	// It waits for a preferred member while it readies its own shards, and then for startLives of a batch.
