@@ -95,7 +95,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (835)
+## Bugs: fixed (837)
 
 ### Lost data
 
@@ -804,9 +804,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
 - [A shard without a quorum took up to 55 s to refuse a client that had connections to it](bugs/refusal-waits-for-a-silent-node.md)
 - [An epoch that was refused for damage was not reported as a gap](bugs/refused-epoch-is-no-gap.md)
+- [Reads that busy holders refused all went on to the seeds](bugs/refused-reads-swamp-the-seeds.md)
 - [A refused PUT or DELETE had no Retry-After](bugs/refused-write-lacks-retry-after.md)
 - [Refused writes pass a publisher's rate](bugs/refused-writes-pass-the-rate.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
+- [After a power cut, a node that had led few shards took all that it held](bugs/relieved-node-takes-all-shards.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
 - [`join` in a removed node's folder says that it has joined](bugs/removed-node-says-it-has-joined.md)
 - [If only some keys were archived, a removed archive's objects were never deleted](bugs/removed-range-archive-keeps-purged-values.md)
@@ -1108,6 +1110,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Upgrades without a stop](rolling-upgrades.md)
 - [The root log](root-log.md)
 - [The runs of commit 4e21f80, beside v0.1.0](runs-4e21f80.md)
+- [A loaded node finishes its start before it takes its load](rushed-start.md)
 - [Many small nodes](scale.md)
 - [One scheduler for a node's cores](scheduler.md)
 - [A fixed schedule of seals](seal-schedule.md)

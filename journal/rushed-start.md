@@ -36,7 +36,10 @@ Each row is one cut on those machines. Later builds also had other changes, and 
 | Check the led shards first, shed reads meanwhile, and rest the other checks while the node is strained | 18, 28, 34% | 14% | **It never recovered** |
 | The same, and the check caches no page | 28, 31, 18% | 12% | The led shards were checked about 5 s sooner. Batches, reads and reading ahead then took 7 points more for over a minute |
 | Rush until each shard has two provers, and rest the others | 28, 6.4, 0.6% | 24% | The checks had 33% of a core in the first 15 s, and not 12%. The client was by then failing reads of its own accord |
-| **Rush all the checks** | RESULT | | Chosen |
+| **Rush all the checks,** and spare the seeds | 4.5, 0.0, 0.0% | 7.8% | Chosen. It had 2,000 hot reads a second, and the others 5,000 |
+
+With the last, under 1% of the writes were late after 80 s, and 3.1% from 60 to 70 s. Half of the nodes served their replicas after 28 s, 90% after 44 and the last after 64, where those were 81, 103 and 104.
+Its load was lighter and its writes were cheaper, so not all of that is the rush's.
 
 The fourth row settles [an older question](power-cut.md#on-one-machine): the check should cache. A page's first touch costs about as much as reading it again, and is best paid while no writer waits.
 
@@ -75,6 +78,13 @@ The rest is flat: the kernels 24%, direct reads 22%, merging pending rows 18%, w
 Four nodes on one core were no model of this. Their windows assume ten times the speed that they had, and a neighbour on the core's other thread moved their load from 31 to 46% between runs.
 We then gave each node a core, a full node's load and a fifth of its records, and had a patched build do each piece of a check five times. That showed the shape of the large runs, with half as much work again.
 The old rule had 100% of the reads late after 80 s, with 40% of each core taken. With 32% taken, two provers and a rest had the limits back after about 70 s, and the whole rush after about 52. Those are single runs.
+
+## What stands in the way of 45 s
+
+- The rush takes 28 s on the median node. That is 12.6 CPU-seconds at 48% of a core, with 2 s to start the process.
+- The slowest machines need twice as long, and finish their checks beside their load.
+- It then takes about 25 s to seal or refuse what publishers have gathered. Meanwhile cold leaves, old epochs and shards that change their primary add 5 to 7 points to a load of 40.
+- Backups that derive terms for single reads take 3 to 5% of a core, about 10 ms at a time. That began with the transactions, and we did not find out why their copies are missing.
 
 ## What it costs
 

@@ -28,4 +28,10 @@ With those gone, [the full size](../where-the-time-goes.md#the-full-size-again) 
 **Five states that kept themselves alive** were then [found and removed](../full-recovery.md), in the client, the backups and the planner.
 In [the next run](../full-recovery.md#the-full-size-with-these-changes) 6% of the writes were still late after 135 s, as the checks got little CPU.
 
+**A loaded node now [finishes its checks before it takes its load](../rushed-start.md).** On 24 nodes of full density, under 1% of the writes were late after 80 s, where that had been 145 s under a somewhat heavier load.
+Those runs also showed that [refused reads swamped the seeds](refused-reads-swamp-the-seeds.md), which gets worse with the size, and that [slow nodes took others' shards](relieved-node-takes-all-shards.md).
+
+**With 30,000 nodes,** one run of two still had 11% of its writes late 125 s after a power cut. It left no logs, and has not been repeated. Such nodes have next to nothing to check, so the rush does not help them.
+The seeds may have been the cause, since 40 load machines shared them, but nothing shows that.
+
 **What is left.** A replica is no copy until all its pages are hashed, so the slower machines have three copies over 30 s after their return. `TestKnownAFullNodeIsACopyAgainThirtySecondsAfterItsReturn` shows that in the simulation, with the measured times.
