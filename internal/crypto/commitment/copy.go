@@ -26,8 +26,9 @@ const (
 	// Of the sealed states, one in wholeEvery is copied whole. That is how a replica
 	// that has missed a Copy comes to use them again.
 	wholeEvery = 16
-	// maxWaiting is how many copies wait for a seal, which takes one of the last batches.
-	maxWaiting = 3
+	// maxWaiting is how many copies wait for a seal, which takes one of the last batches. An epoch with offers
+	// has three, and those of the next may come before KeepCopy, which waits for the commit batches.
+	maxWaiting = 6
 	// maxSealed allows for readers that are a few epochs behind.
 	maxSealed = liveSealed + 2
 )
@@ -55,8 +56,9 @@ func (p *Prover) copyOf(seq uint64, whole bool) (Copy, bool) {
 	}
 	v := all[i].version
 	c, base := Copy{Seq: seq, Span: uint32(v.span)}, []Point(nil)
+	// It amends the state before, sealed or not, since an epoch with offers has three that differ little.
 	// Terms that a reader has derived were never sent, so no replica could amend them.
-	if j, found := search(all, p.sealed.Load()); found && j < i && !whole && all[j].version.given.Load() && len(all[j].version.upper) == len(v.upper) {
+	if j := i - 1; j >= 0 && all[j].seq >= p.sealed.Load() && !whole && all[j].version.given.Load() && len(all[j].version.upper) == len(v.upper) {
 		c.Base, base = all[j].version.data(), all[j].version.upper
 	}
 	v.given.Store(true)

@@ -88,6 +88,29 @@ func TestABackupThatMissesACopyCatchesUp(t *testing.T) {
 	}
 }
 
+// The primary hears late of each seal, and the backup only after the next epoch's copies have come.
+func TestEpochsOfThreeStatesSendEachChangeOnceAndLoseNoSealedCopy(t *testing.T) {
+	p := newPair(t, 50)
+	_ = p.adopt(p.write(0))
+	var states []state
+	for slot := range uint32(6) {
+		p.seq++
+		p.values = p.values.With([]commitment.Change{{Slot: 7 * slot, Value: number(1000 + int64(p.seq))}})
+		p.Report = prepare(t, p.primary, p.seq, p.values)
+		c, _ := p.primary.Copy(p.seq)
+		if len(c.Points) != 5 {
+			t.Errorf("copy %d has %d points, want those of one changed slot", slot, len(c.Points))
+		}
+		p.backup.Receive(&c)
+		states = append(states, p.state)
+	}
+	for _, p.state = range []state{states[2], states[5]} {
+		if p.backup.KeepCopy(p.seq, p.Data, false); !p.ready(3) {
+			t.Errorf("the backup lacks the terms of the sealed batch %d", p.seq)
+		}
+	}
+}
+
 func TestACopyThatComesAfterTheSealIsUsed(t *testing.T) {
 	p := newPair(t, 50)
 	c := p.write(0)
