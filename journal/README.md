@@ -95,7 +95,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (837)
+## Bugs: fixed (839)
 
 ### Lost data
 
@@ -602,6 +602,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Writes to a shard that was down took the retries of shards that were back](bugs/dead-shard-takes-every-retry.md)
 - [The deletion of the last folder that was set aside could stay unsynced](bugs/deleted-folder-stays-unsynced.md)
 - [A server that denies reads of missing keys took a backup that no command could read](bugs/denied-read-hides-a-missing-key.md)
+- [On dense nodes, most transactions and a third of kept writes were late at a load that plain writes bore](bugs/dense-nodes-make-transactions-late.md)
 - [A dial holds a socket for every silent address of a name](bugs/dial-holds-a-socket-for-every-address.md)
 - [A node with the advised disk ran short, and with small values could not take its records](bugs/disk-advice-too-small.md)
 - [While DNS is down, `status` and forwarded reads fail, and so does failover](bugs/dns-outage-stops-failover.md)
@@ -876,6 +877,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
 - [A transaction was given up at a sound shard while another of its shards failed over](bugs/sound-shard-gives-up-a-transaction.md)
 - [With no fault, an import gave up lines when their shard split](bugs/split-fails-a-paced-import.md)
+- [While all shards split, up to 12% of another publisher's writes were late](bugs/splits-make-others-late.md)
 - [A first block that 4e21f80 wrote for another registry is replayed as a node's own steps](bugs/stale-block-of-a-release-outranks-the-seal.md)
 - [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
 - [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
@@ -1060,6 +1062,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A newcomer's trial of the manual](newcomer.md)
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
+- [Offers and dated batches go before plain writes](offers-first.md)
 - [One account of memory](one-account.md)
 - [One commitment for all of a shard's offers](one-commitment.md)
 - [One measured delay for each node](one-delay.md)

@@ -136,3 +136,25 @@ By the count of records, the highest rounds of [the last comparison](against-b92
 
 Shards that are hot, too large to place or appended to do not wait. With that, one run of 40 s went through the same point at 48,000 writes a second with a p99 of 2.5 s for acknowledgements and 9 ms for
 reads, and nothing refused. The machine was a fifth quicker then. The work is spread and not saved: a split took at least 22 ms on each replica, and most shards had yet to split when that run ended.
+
+## Splits on busy nodes
+
+That pace is counted in beats, and takes no account of what a split costs. A shard of 85,000 records took each member about 140 ms: 57 to cut its pages anew, 50 to copy the upper half, and the rest for the curve.
+Two of those in each beat are a seventh of a fast core, and a third of a slow one. All of a doubling's splits then came in a fifth of its time, and up to 12% of another publisher's writes were late.
+
+| Option | |
+|---|---|
+| Cheaper splits | Not built. `Split` hashes the upper half only for `Repack` to hash it again, but that is an eighth of the whole |
+| A steeper rise with the shard's size | Not built. All shards have the same size, so the wave would only come later |
+| **A node with a delay of a quarter of a gap splits 1.7 records for each write that it takes** | That rises with the square of the size, to four with full pages. Idle nodes split as before |
+
+Five nodes shared two cores, with 32 shards of the default size. One publisher grew them at 17,000 writes a second, and another sent 1,000. These are the worst 10 s while the shards split.
+
+| | The splits took | Cores busy | The light publisher's late writes | The other's |
+|---|--:|--:|--:|--:|
+| Before | 40 s | 92% | 1.6% | 8.2% |
+| After | 90 s | 82% | 0.4% | 0.6% |
+
+These are single runs, and the second had a build on the same cores in its first 10 s, before any split. We left those out.
+The last shards split with about half as many records again, and their pages are that much larger until then. Full-size shards were not split under load.
+Each of those would stop its own writes for about 2 s on a slow node, which is rare enough not to show in a percentile.
