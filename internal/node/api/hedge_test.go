@@ -29,8 +29,10 @@ func TestABusyBackupLeavesOnlyDearHedgesToThePrimary(t *testing.T) {
 		answered(backedUp, hedge)
 	}
 
-	s.Nodes[0].Waits.Store(int64(time.Millisecond))
-	answered(backedUp, hedge)
+	s.Nodes[0].Waits.Store(int64(2 * time.Millisecond))
+	for range 4 { // A few get in whatever they wait.
+		answered(backedUp, hedge)
+	}
 	for range 4 {
 		read(backedUp, hedge).refused(httpwire.Unavailable)
 		answered(backedUp, "")

@@ -1,7 +1,7 @@
 package reads
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -13,7 +13,8 @@ import (
 // At a backup that has no terms of its own, a read costs up to ten times what it costs the primary. Clients send such reads
 // when the primary is slow, which is often when all nodes are. Each sends few, but a crowd of them sends nearly all.
 
-// After such a read has had to wait for a core, none is taken for restFactor times as long, and at most for maxRest.
+// Such a read that has had to wait for a core owes a rest of restFactor times as long, up to maxRest. None is taken
+// while more than maxRest is owed, so the few that a stalled primary sends get in on half-idle cores too.
 const restFactor, maxRest = 32, 250 * time.Millisecond
 
 // IfSpare calls prove for a read that has the primary to go back to, and returns its error.
@@ -29,9 +30,8 @@ func (s *Service) IfSpare(epoch uint64, key []byte, prove func() error) (err err
 		// It is no overload, which would send this node's own readers astray too.
 		return httpwire.Errorf(httpwire.Unavailable, "%v", errLow)
 	}
-	if waited := s.cfg.Waited(func() { err = prove() }); waited > 0 {
-		s.spare.restUntil.Store(new(s.cfg.Now().Add(min(restFactor*waited, maxRest))))
-	}
+	waited := s.cfg.Waited(func() { err = prove() })
+	s.spare.owe(min(restFactor*waited, maxRest), s.cfg.Now())
 	return err
 }
 
@@ -58,11 +58,20 @@ func (s *Service) backsUp(h *holding) bool {
 
 // spareTime says when the node takes such reads. It is safe for concurrent use.
 type spareTime struct {
-	line      *line.Line
-	restUntil atomic.Pointer[time.Time]
+	line *line.Line
+
+	mu     sync.Mutex
+	paidAt time.Time // when it will have had all its rest
+}
+
+func (sp *spareTime) owe(rest time.Duration, now time.Time) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	sp.paidAt = now.Add(max(0, sp.paidAt.Sub(now)) + rest)
 }
 
 func (sp *spareTime) resting(now time.Time) bool {
-	until := sp.restUntil.Load()
-	return until != nil && now.Before(*until)
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return sp.paidAt.Sub(now) > maxRest
 }
