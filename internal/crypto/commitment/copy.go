@@ -164,6 +164,9 @@ func (p *Prover) findCopy(seq uint64, data Point) *version {
 	return cmp.Or(versionOf(p.copies.sealed, seq, data), versionOf(p.copies.waiting, seq, data))
 }
 
+// HoldsCopy reports whether p has lately been sent the terms of a state.
+func (p *Prover) HoldsCopy(seq uint64, data Point) bool { return p.findCopy(seq, data) != nil }
+
 func versionOf(list []*version, seq uint64, data Point) *version {
 	for _, v := range slices.Backward(list) {
 		if v.seq == seq && v.data() == data {

@@ -29,8 +29,8 @@ func TestABusyBackupLeavesOnlyDearHedgesToThePrimary(t *testing.T) {
 		answered(backedUp, hedge)
 	}
 
-	s.Nodes[0].Waits.Store(int64(2 * time.Millisecond))
-	for range 4 { // A few get in whatever they wait.
+	s.Nodes[0].Waits.Store(int64(125 * time.Microsecond))
+	for range 4 { // A few get in though they wait.
 		answered(backedUp, hedge)
 	}
 	for range 4 {
@@ -41,6 +41,21 @@ func TestABusyBackupLeavesOnlyDearHedgesToThePrimary(t *testing.T) {
 	if refused := s.Nodes[0].Reads.Counts().HedgesRefused; refused != 4 {
 		t.Errorf("%d hedges are counted as refused, want 4", refused)
 	}
+
+	// With terms from its primary, the backup takes more.
+	sent := func() reply {
+		value++
+		s.Seal(readstest.Put(backedUp, strconv.Itoa(value)))
+		const shard = 3
+		terms, _ := s.Nodes[3].Prover(shard).WholeCopy(s.Nodes[3].Heads[shard].Seq())
+		s.Nodes[0].Prover(shard).Receive(&terms)
+		return s.get("/v1/key?format=bin&local=1&key=" + backedUp + hedge)
+	}
+	s.Nodes[0].Waits.Store(int64(2 * time.Millisecond))
+	for range 4 {
+		sent().binary(new(httpwire.Answer))
+	}
+	sent().refused(httpwire.Unavailable)
 
 	s.Nodes[0].Waits.Store(0)
 	s.Wait(time.Second / 4)

@@ -38,8 +38,10 @@ func (s *Service) AwaitAtOnce(q *httpwire.Query) (epoch uint64, ok bool) {
 		return 0, false
 	}
 	epoch = s.choose(v, q.Key, q.Epoch, q.MinEpoch)
-	if q.IsHedge() && s.isStray(epoch, q.Key) {
-		return 0, false
+	if q.IsHedge() {
+		if stray, _ := s.isStray(epoch, q.Key); stray {
+			return 0, false
+		}
 	}
 	state := v.state(epoch)
 	if ok = state != nil; ok && q.Have.Set && q.Have.N < epoch {

@@ -13,38 +13,50 @@ import (
 // At a backup that has no terms of its own, a read costs up to ten times what it costs the primary. Clients send such reads
 // when the primary is slow, which is often when all nodes are. Each sends few, but a crowd of them sends nearly all.
 
-// Such a read that has had to wait for a core owes a rest of restFactor times as long, up to maxRest. None is taken
-// while more than maxRest is owed, so the few that a stalled primary sends get in on half-idle cores too.
-const restFactor, maxRest = 32, 250 * time.Millisecond
+const (
+	// Such a read that has had to wait for a core owes a rest of restFactor times as long, up to maxRest. None is taken
+	// while more than maxRest is owed, so the few that a stalled primary sends get in on half-idle cores too.
+	restFactor, maxRest = 32, 250 * time.Millisecond
+	// One that has to derive its terms may be late in any case, and keeps others of its kind out for derivingFactor times as long again.
+	derivingFactor = 16
+)
 
 // IfSpare calls prove for a read that has the primary to go back to, and returns its error.
 // It refuses instead if that would be dear, and the node has no time to spare.
 func (s *Service) IfSpare(epoch uint64, key []byte, prove func() error) (err error) {
-	if !s.isStray(epoch, key) {
+	stray, derives := s.isStray(epoch, key)
+	if !stray {
 		return prove()
 	}
 	var t line.Permit
 	defer t.Leave()
-	if s.spare.resting(s.cfg.Now()) || t.Enter(s.spare.line) != nil || s.spare.resting(s.cfg.Now()) {
+	sp := &s.spare
+	resting := func() bool { return sp.all.resting(s.cfg.Now()) || derives && sp.deriving.resting(s.cfg.Now()) }
+	if resting() || t.Enter(sp.line) != nil || resting() {
 		s.hedgesRefused.Add(1)
 		// It is no overload, which would send this node's own readers astray too.
 		return httpwire.Errorf(httpwire.Unavailable, "%v", errLow)
 	}
-	waited := s.cfg.Waited(func() { err = prove() })
-	s.spare.owe(min(restFactor*waited, maxRest), s.cfg.Now())
+	owed := min(restFactor*s.cfg.Waited(func() { err = prove() }), maxRest)
+	if sp.all.owe(owed, s.cfg.Now()); derives {
+		sp.deriving.owe(derivingFactor*owed, s.cfg.Now())
+	}
 	return err
 }
 
-// isStray reports whether the node only backs up key's shard, and has made no terms for it at epoch.
-func (s *Service) isStray(epoch uint64, key []byte) bool {
+// isStray reports whether the node only backs up key's shard and has made no terms for it at epoch, and whether it was sent none either.
+func (s *Service) isStray(epoch uint64, key []byte) (stray, derives bool) {
 	v := s.view.Load()
 	state, i := v.spanOf(epoch, key)
 	if i < 0 {
-		return false
+		return false, false
 	}
-	shard := state.layout[i].shard
-	h, prover := v.holdingOf(shard), s.cfg.Replica(shard)
-	return prover != nil && s.backsUp(h) && !prover.Made(state.seqOf(i))
+	shard, seq := state.layout[i].shard, state.seqOf(i)
+	prover := s.cfg.Replica(shard)
+	if prover == nil || !s.backsUp(v.holdingOf(shard)) || prover.Made(seq) {
+		return false, false
+	}
+	return true, !prover.Holds(seq) && (state.cuts == nil || !prover.HoldsCopy(seq, state.cuts[i].data))
 }
 
 // backsUp reports whether h, which may be nil, is of a shard whose reads are another member's to answer.
@@ -56,22 +68,26 @@ func (s *Service) backsUp(h *holding) bool {
 	return holders.member && holders.Primary != s.cfg.Self
 }
 
-// spareTime says when the node takes such reads. It is safe for concurrent use.
+// spareTime says when the node takes such reads.
 type spareTime struct {
-	line *line.Line
+	line          *line.Line
+	all, deriving rest
+}
 
+// A rest is time that is owed. It is safe for concurrent use.
+type rest struct {
 	mu     sync.Mutex
-	paidAt time.Time // when it will have had all its rest
+	paidAt time.Time
 }
 
-func (sp *spareTime) owe(rest time.Duration, now time.Time) {
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
-	sp.paidAt = now.Add(max(0, sp.paidAt.Sub(now)) + rest)
+func (r *rest) owe(more time.Duration, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.paidAt = now.Add(max(0, r.paidAt.Sub(now)) + more)
 }
 
-func (sp *spareTime) resting(now time.Time) bool {
-	sp.mu.Lock()
-	defer sp.mu.Unlock()
-	return sp.paidAt.Sub(now) > maxRest
+func (r *rest) resting(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.paidAt.Sub(now) > maxRest
 }
