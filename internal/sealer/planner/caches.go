@@ -226,8 +226,8 @@ func (r *round) trimCaches(s *shard, usual usualLoad) (capacity float64) {
 		all += r.capacity(r.host(p))
 	}
 	capacity = r.membersCapacity(s)
-	// While a flood lasts, however small, it would overrun the primary again. Under fewCaches, the members would send the pages again.
-	if s.flooded && len(s.Caches) > 0 && headroom*s.counted() >= floodReads {
+	// While a flood lasts, it would overrun the primary again. Under fewCaches, the members would send the pages again.
+	if s.flooded && len(s.Caches) > 0 && headroom*s.counted() >= max(floodReads, usual.worthwhile(s)) {
 		need = max(need, capacity+(all-capacity)*min(1, fewCaches/float64(len(s.Caches))))
 	}
 	s.needs[r.beat%steadyEpochs] = need

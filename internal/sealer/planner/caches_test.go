@@ -209,6 +209,7 @@ func TestOnlyAFloodOfReadsExcusesANodeThatIsBehind(t *testing.T) {
 	t.Parallel()
 	for reads, relieved := range map[uint32]bool{170: true, 5000: false} {
 		w := newWorld(t, paceNodes, paceShards)
+		w.loads[0].Records = fullRecords / 4 // It has so few pages that caches are worth their cost.
 		w.run(2 * settleEpochs)
 		slow := w.Shard(0).Primary
 		w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: 40, Behind: p == slow} }
@@ -420,5 +421,25 @@ func TestASmallFloodKeepsAFewCachesUntilItEnds(t *testing.T) {
 	reads = 100
 	if w.run(3 * calmEpochs); len(w.Shard(0).Caches) > 0 {
 		t.Errorf("after the flood it has %d caches", len(w.Shard(0).Caches))
+	}
+}
+
+func TestAShardWithFewerReadsThanPagesGetsCachesOnlyForAFlood(t *testing.T) {
+	t.Parallel()
+	for reads, want := range map[uint32]bool{450: false, 800: false, 1200: true} {
+		w := newWorld(t, 24, 96)
+		for i := range w.loads {
+			w.loads[i].SlotsUsed = 1500
+		}
+		w.run(2 * settleEpochs)
+		w.heat = func(p wire.Peer) []wire.Heat {
+			if i := slices.Index(w.Shard(0).Members, p); i >= 0 && i < 2 {
+				return []wire.Heat{{ReadsPerSecond: reads / 2, Overrun: true}}
+			}
+			return nil
+		}
+		if w.run(2); len(w.Shard(0).Caches) > 0 != want {
+			t.Errorf("%d reads a second, which overran two members, brought %d caches", reads, len(w.Shard(0).Caches))
+		}
 	}
 }

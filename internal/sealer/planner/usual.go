@@ -17,14 +17,19 @@ type usualLoad struct {
 	full   bool
 	// swamped says that readers overrun most nodes.
 	swamped bool
+	// enough is enoughReads, or what the policy says if that is less.
+	enough float64
 }
+
+// Under a real flood, a shard's members together serve enoughReads a second even on busy machines.
+const enoughReads = 1000
 
 // A shard has a flood once it is read suddenFactor times as much as its mean over about usualEpochs.
 const suddenFactor, usualEpochs = 32, 64
 
 // usualLoad goes by the newest heat too, so it sees a surge of all the readers within the epoch.
 func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
-	if len(r.lightest) == 0 || len(heat) == 0 {
+	if usual.enough = min(enoughReads, float64(r.policy.MirrorReads)); len(r.lightest) == 0 || len(heat) == 0 {
 		return usual
 	}
 	served, overrun := make([]float64, len(r.hosts)), 0
@@ -53,8 +58,11 @@ func (r *round) usualLoad(heat map[uint32]health.Heat) (usual usualLoad) {
 // standsOut reports whether a shard that has no caches is to get some for its heat. A flood gets them at
 // once even on full machines, since its usual readers could not have saved up so many reads.
 func (u usualLoad) standsOut(s *shard, heat health.Heat) bool {
-	return heat.Overrun > 0 && (u.isSudden(s, heat) || !u.explains(heat) && !u.ordinary(s.reads))
+	return heat.Overrun > 0 && heat.Reads >= u.worthwhile(s) && (u.isSudden(s, heat) || !u.explains(heat) && !u.ordinary(s.reads))
 }
+
+// worthwhile returns the reads a second below which caches would cost more than they save, since they follow each page in every epoch.
+func (u usualLoad) worthwhile(s *shard) float64 { return min(float64(s.slots), u.enough) }
 
 func (u usualLoad) isSudden(s *shard, heat health.Heat) bool {
 	return s.usualReads > 0 && heat.OverrunReads >= max(suddenFactor*s.usualReads, max(floodReads, u.served)*heat.OverrunCores) && !u.swamped
