@@ -81,6 +81,20 @@ func (c *cut) sealedTop() commitment.SealedTop {
 	return commitment.SealedTop{Shard: c.shard, Lo: c.lo, Hi: c.hi, Data: c.data, Opening: c.top}
 }
 
+// keepLateCopies is keepCopies for the terms of v's cuts that came after their Notice, as those of a slow primary and of
+// a wrongly guessed commit batch do. Readers of that epoch would derive them for the rest of the window, once this node leads.
+func (s *Service) keepLateCopies(v *view) {
+	if v.empty() {
+		return
+	}
+	for i := range v.latest().cuts {
+		c := &v.latest().cuts[i]
+		if prover := s.termsOf(c.shard); prover != nil && !prover.Holds(c.seq) {
+			prover.KeepCopy(c.seq, c.data, c.holding.isHot())
+		}
+	}
+}
+
 // keepCopies has the backups keep the terms that they were sent for a Notice's cuts.
 func (s *Service) keepCopies(n *wire.Notice, v *view) {
 	for i := range n.Shards {

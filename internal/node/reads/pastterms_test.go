@@ -57,3 +57,25 @@ func TestARestartedPrimaryDerivesNoTermsForItsWindow(t *testing.T) {
 		})
 	}
 }
+
+func TestTermsThatComeAfterTheirEpochAreKeptForTheWindow(t *testing.T) {
+	const keys, epochs = 900, 12
+	c := readstest.New(t, readstest.Options{Shape: scheme.Shape{Top: []int{2}, Lower: []int{4, 16, 16}}, Starts: []string{""}, Nodes: 2, PageRecords: 3})
+	primary, backup := c.Nodes[0], c.Nodes[1]
+	var writes []wire.Write
+	for i := range keys {
+		writes = append(writes, put(fmt.Sprintf("%04d", i), "0"))
+	}
+	for epoch := 1; epoch <= epochs; epoch++ {
+		c.Seal(append(writes, put("last", fmt.Sprint(epoch)))...)
+		terms, _ := primary.Prover(0).WholeCopy(primary.Heads[0].Seq())
+		backup.Prover(0).Receive(&terms)
+		writes = nil
+	}
+	for epoch := uint64(1); epoch <= epochs; epoch++ {
+		wantRead(t, c, backup, epoch, "last", fmt.Sprint(epoch))
+	}
+	if got := backup.Reads.Counts().SlowOpenings; got > 0 {
+		t.Errorf("%d reads derived terms", got)
+	}
+}

@@ -88,6 +88,7 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 	if s.awaited(v) || len(state.cached) > 0 {
 		s.checked(v, state, -1)
 	}
+	s.keepLateCopies(old)
 	s.keepCopies(n, v)
 	s.remember(v, old.epochs, state)
 	return v, nil
