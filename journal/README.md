@@ -81,12 +81,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 - [Clients of 3a833e14, and those that saw a succession which the bucket missed, refuse a recovered registry](bugs/some-clients-refuse-a-recovery.md)
 
-## Bugs: not reproduced (9)
+## Bugs: not reproduced (10)
 
 ### Broken promise
 
 - [On starved cores an appender that fell behind never recovered](bugs/appender-never-recovers.md)
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
+- [No cache answered for a hot shard within ten seconds](bugs/hot-shard-gets-no-caches.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [After three overlapping faults, only one node proved some shards at the latest epoch](bugs/latest-epoch-had-one-prover.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
@@ -95,7 +96,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (839)
+## Bugs: fixed (840)
 
 ### Lost data
 
@@ -667,6 +668,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
+- [The loss of a hot shard's primary made most of its reads late for seconds](bugs/hot-shard-failover-makes-reads-late.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
 - [`ready` does not name a bucket that hangs at a recovered sealer's first start](bugs/hung-bucket-hides-the-claim.md)
 - [A node whose store hung stayed primary, and starved its shards of writes](bugs/hung-store-keeps-primaries.md)

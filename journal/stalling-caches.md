@@ -21,8 +21,8 @@ We stopped nodes with signals, and had the client print each late read's request
 | Four or six hot shards took 128 caches each, and so every machine | The fullest and the slowest quarter are left out |
 | Busy caches called themselves overrun at 30 to 130 reads a second, which asks for more caches and so moves every key | A cache needs 1,000 |
 | When most caches went, so did most homes, and the members sent the shard again | Of each run of caches the likeliest home stays |
-| Shards with 400 to 800 reads a second lost their caches after 30 s, overran their primaries and got new ones. A third of the hot reads were late for 10 s | A shard whose caches came for a sudden flood keeps 16 while it has 200 reads a second |
-| A second of a client's own writes raised the floors of 3% of all keys, through their hash | Each key has two floors, and the lesser counts: 0.1% |
+| Shards with 400 to 800 reads a second lost their caches after 30 s, overran their primaries and got new ones. A third of the hot reads were late for 10 s | A shard whose caches came for a sudden flood keeps 16 while they are [worth their cost](#when-caches-pay) |
+| A second of a client's own writes raised the floors of 3% of all keys, through their hash | Each key has two floors, and the lesser counts: 0.4% |
 | A crowd's clients scattered their backlogs over all caches before they had the strips, and each spent a burst of hedges. One read made up to ten requests | Until the strips come, a backlog stays where it is, and no read is hedged early. A new cache waits for its strips, and does not refer their readers to the members |
 | Readers without strips had every cache fetch every page | A cache refers a distant key to its owner, unless 4 of its last 32 such misses were in that strip |
 
@@ -37,7 +37,24 @@ These ran on four cores of a busy machine with IFMA, once each, with 3,000 reads
 
 The planner's and the gauge's rules have only their tests, since one machine's nodes are never full in that way.
 
-RESULTS
+## On a quiet machine
+
+`scripts/turning-hot.sh` ran on 32 cores without IFMA, once for each program, with `STALLING_PART=4`, 51 nodes on eight cores, and 50,000 reads a second from five clients. In the first three rows the members had 30% of a core.
+The new program was `1c8a2309`, which lacks the crowd's hedges and all that concerns caches' going. The old one lost more time to its host. No answer was wrong, and no write was refused.
+
+| Case | Late from 4 to 10 s: before | After | The first half second with under 10% late: before | After |
+|---|--:|--:|--:|--:|
+| Even keys | 9.5% | **0.7%** | 3 s | 3 s |
+| Keys by Zipf | 1.2% | **0.0%** | 3.5 s | 2 s |
+| 200 clients in one process | 91% | 66% | Never | Never |
+| Keys in four shards | 10.4% | **0.7%** | 3.5 s | 2.5 s |
+| The primary is stopped for 90% of the time from 5 s on | 15.5% | **0.4%** | 2 s | 1.5 s |
+| The primary is killed at 5 s | 31% | **1.1%** | 2.5 s | 2 s |
+
+So the mean keeps the limit, but single half seconds had up to 8%. In the crowd's runs other shards had late acknowledgements too: 1.4% before and 2.4% after, in their worst 2 s. Of their reads, 13 and 35% were late then.
+
+**The crowd is not shown to keep the limit.** Its one process could open only 20,000 files, and may have wanted 27,000 connections. The script can now send the load from several.
+On four busy cores, 50 clients and 14 caches were in time 2.5 to 3.5 s after the caches came, both before and after the change to their hedges. Two clients needed 1 s. The nodes' cores were full meanwhile, with a pairing for each stray page, and with new connections.
 
 ## Backups make openings
 
@@ -59,6 +76,12 @@ A shard of the full size usually has 7 reads a second, so 256 at once are no bac
 
 **Our first version gave ten of sixteen shards caches** when a load began just after a restart, since every mean was near zero. The node must now lead three cool shards for each hot one, and the shard must outdo the median node.
 
+## When caches pay
+
+A page that is followed costs about 50 us in each epoch, on each of the two or three caches that have it, with its member's share. A read that a cache answers saves 50 to 100. So a shard needs at least one read a second for each page.
+We learned that from 24 dense nodes. The rule for floods gave caches to four shards with 300 to 470 reads a second, and three pages were then supplied for each read.
+A shard now needs as many reads a second as it has pages, or 1,000. That counts all its members, since a flood that a starved primary cannot serve goes on to the backups. No dense run has had this rule yet.
+
 ## Not built
 
 | Idea | Why not |
@@ -71,5 +94,5 @@ A shard of the full size usually has 7 reads a second, so 256 at once are no bac
 
 - **Following costs by the shard, and not by the read.** On 24 dense nodes, six shards with 5,000 reads a second in all took 3% of every core for their caches' checks, openings and messages. The reads took 1.3%.
 - A shard whose caches came for no sudden flood can still lose them, overrun its primary, and get new ones. So can any after a change of the leading sealer, which forgets the flood.
-- Hedges make each page be followed by two or three caches. The caches fetched up to a quarter more than before.
+- Hedges make each page be followed by two or three caches. The caches fetched up to a third more than before.
 - The TypeScript client knows no strips. Most of its reads of a shard with many caches now take a referral.

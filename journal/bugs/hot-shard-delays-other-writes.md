@@ -16,6 +16,9 @@ With members at 30% of a core, no acknowledgement of another shard was late in t
 **What is left.** In a later run there, with the hot keys in four shards that had the same members, 1% were late and some refused, and a member and two other nodes lost their primaries. The gate charges a cached read a third to a fifth of its cost,
 and [making up for that by the jobs' lag](../turning-hot.md#at-the-full-size) failed.
 
+On 24 dense nodes that were three quarters taken, 5,000 hot reads a second still made about 2% of the other writes late, and 12% while caches went and came again. [Following the pages](../stalling-caches.md#doubts) took 3% of every core there.
+Shards with so few reads now get no caches, and those that do no longer lose them while their flood lasts. That has not been run on those nodes.
+
 Test: `TestHotReadsLeaveTheJobsTheirShareWhateverTheyAreCharged` shows the gate's part. What is fixed has `TestReadsThatCachesKeepDoNotFallOnTheMembers`, `TestAMemberThatIsBehindWithItsCachesRefusesItsOwnReaders`, `TestTheNewHomesOfASplitTakeTheirPagesFromTheFormerOnes` and `TestASlowSplitHoldsUpNoOtherShard`.
 
 **What a lack of cores still does.** Splitting a full shard takes each member about 0.4 CPU-seconds, hot or not. With members at 15% of a core, 2.5 and 2.4% of the other acknowledgements were late for 2 s beside a split that nobody read, and 2.4 and 4.8% beside a hot one.

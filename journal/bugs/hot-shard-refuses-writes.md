@@ -11,3 +11,5 @@ Found by: [a benchmark](../hot-shard.md), with six cores for a whole cluster and
 No write was refused in any of the twelve runs. They served 89,000 to 98,000 reads a second, and the client gave up the rest. Acknowledgements took 2.8 to 3.4 s at p99, and 5.2 s once.
 
 That one run was with the patient client. A wait so long is about what `bench` would have called a refusal, so its limit remains the likeliest cause. Longer runs and slower cores were not tried.
+
+Later, `scripts/turning-hot.sh` sent 50,000 reads and 1,000 writes a second to one-core members, in six cases with each of two programs, and [no write was refused](../stalling-caches.md#on-a-quiet-machine) there either.

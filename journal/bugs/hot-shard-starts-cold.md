@@ -29,7 +29,9 @@ Caches and clients answered slowness with more work. [That is mended](../feeding
 At [the full size](../where-the-time-goes.md#the-full-size-again), all reads were then served after 20 to 30 s, since they fell back on the members that had the copy to send. [That is mended too](../turning-hot.md):
 five clients' 50,000 reads a second keep their limit after 2 to 4 s, with members at 30% of a core.
 
-Test: `TestTheFirstReadsOfACrowdGoToTheirKeysOwners` shows a part of what is left. `TestTheFirstReadsOfNewCachesKeepTheirLimit` and `TestSlowMembersGetNoMoreWorkThanQuickOnes` have what is fixed.
+Reads then stayed late beside caches that stall, and full machines got their caches late. [Both are mended](../stalling-caches.md). With a quarter of the nodes stalling, under 1% of 50,000 reads a second are late from 4 s on, where 1 to 10% were.
 
-**What is left.** [Neither run of the full size](../turning-hot.md#at-the-full-size) has kept the limit after 4 s. And there is the crowd. Each of its clients begins at a member, then reads at random until it has the strips, and opens three connections to each cache. 60 clients recovered in 4.5 s, and 100 or 200 did not in 10 s.
-They all ran in one process, on cores that they filled, so we do not know how much of that is the registry's. While the copy is sent, `bench` also drops the reads beyond 20,000 in one process.
+Test: `TestTheFirstReadsOfACrowdGoToTheirKeysOwners` shows a part of what is left. `TestTheFirstReadsOfNewCachesKeepTheirLimit`, `TestSlowMembersGetNoMoreWorkThanQuickOnes` and `TestTheBacklogOfACrowdGoesToItsKeysOwners` have what is fixed.
+
+**What is left.** Single half seconds after the fourth second still have up to 5% late reads, on shared cores without IFMA. And there is the crowd. Each of its clients begins at a member, reads at random until it has the strips, and opens up to three connections to each cache.
+[The measurements](../stalling-caches.md#on-a-quiet-machine) have both. While the copy is sent, `bench` also drops the reads beyond 20,000 in one process.

@@ -10,7 +10,10 @@ A fourth run, under a profiler, refused a quarter of its reads and over 1% of it
 [They now keep those](../hot-start.md#keeping-what-old-epochs-readers-make), and none of six runs with a stopped primary has refused anything since.
 Where the members share a machine, moving keys to the backups only added work, and could keep all three behind for good. [Clients no longer do that](../turning-hot.md#one-shard-on-six-cores).
 
-**What is left.** Every state's openings come from the primary, which takes 25 ms with IFMA and 170 without. A reader of the latest epoch lets it skip states, and readers of ten do not.
-With a quarter of a core and IFMA, ten epochs kept their limit 2.5 s after the start. With 30% of a core, no IFMA and a host that took a third of the time, they had not after 12 s, though the backups had time to spare.
+Every state's openings then still came from the primary, which takes 25 ms with IFMA and 170 without. [Backups now make them while it is slow](../stalling-caches.md#backups-make-openings).
+Beside a primary that was stopped for 90% of the time, 0.4% of 50,000 reads a second of the latest epoch were late, where 15% had been.
 
-Test: `TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary`
+**What is left.** A home turns to a backup only once it has waited for the primary, which takes one to four epochs, and it tries the primary again every 16 to 46. Readers of the latest epoch mostly use the one before meanwhile. Readers of ten cannot.
+In one pair of runs on a crowded machine, 4.7% of those were late beside such a primary, against 20% before. A shard without caches has no such relief.
+
+Test: `TestReadsAtEachRecentEpochKeepTheirLimitAsThePrimaryTurnsSlow` shows what is left. What is fixed has `TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary` and `TestHomesLeaveOnlyASlowPrimary`.

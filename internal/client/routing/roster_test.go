@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const testMembers, testKeys, longQueue = 3, 256, 8 * remote.ShortQueue
@@ -120,6 +122,22 @@ func TestACrowdDividesTheKeysByStripsUnlessItIsAfterOne(t *testing.T) {
 			t.Errorf("after reads of %v it goes by strips: %v, want %v", c.read, got, c.want)
 		}
 	}
+}
+
+// A reader has no strips until it has read twice and then asked for them. Each read that strays takes a referral.
+func TestTheFirstReadsOfACrowdGoToTheirKeysOwners(t *testing.T) {
+	const caches, readers = 64, 200
+	strays := 0
+	for key := range readers {
+		r := hotRoute(caches, caches)
+		r.spread.Store(nil)
+		strays += oneIf(firstAsked(r, key) != testMembers+key*caches/testKeys)
+	}
+	var shown error
+	if strays > readers/10 {
+		shown = fmt.Errorf("of %d readers' first reads, %d went to another cache", readers, strays)
+	}
+	known.Bug(t, "hot-shard-starts-cold", shown)
 }
 
 // Each read that strays has a second cache fetch its page, and each client of a crowd has a backlog when the caches come.

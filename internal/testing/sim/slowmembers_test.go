@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // referral returns the first node that a refusal names, or zero.
@@ -269,14 +270,15 @@ func TestACacheMovesAllItsKeysToANewEpochAtOnce(t *testing.T) {
 	}
 }
 
-func TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary(t *testing.T) {
+// readBesideASlowPrimary returns an error if a read two epochs back is late, some epochs after the primary has turned slow.
+func readBesideASlowPrimary(t *testing.T, epochs uint64) error {
 	const limit = 100 * time.Millisecond
 	h := newHotCluster(t, 16)
 	stop := h.flood(h.interval / 8)
 	h.seals(2)
 	primary := h.process(h.shard().Primary)
 	primary.CoreCount, primary.UpkeepTime = 1, 150*time.Millisecond
-	h.seals(6)
+	h.seals(epochs)
 	stop()
 	var slowest time.Duration
 	for i, id := range h.shard().Caches {
@@ -285,8 +287,20 @@ func TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary(t *testing.T) {
 		slowest = max(slowest, h.Now()-began)
 	}
 	if slowest > limit {
-		t.Errorf("a read two epochs back took %v", slowest)
+		return fmt.Errorf("a read two epochs back took %v", slowest)
 	}
+	return nil
+}
+
+func TestReadsAtEachRecentEpochKeepTheirLimitBesideASlowPrimary(t *testing.T) {
+	if err := readBesideASlowPrimary(t, 6); err != nil {
+		t.Error(err)
+	}
+}
+
+// A home turns to a backup only once it has waited for the primary.
+func TestReadsAtEachRecentEpochKeepTheirLimitAsThePrimaryTurnsSlow(t *testing.T) {
+	known.Bug(t, "hot-shard-unsteady-over-epochs", readBesideASlowPrimary(t, 2))
 }
 
 func TestHomesLeaveOnlyASlowPrimary(t *testing.T) {
