@@ -244,7 +244,7 @@ func (r *round) trimCaches(s *shard, usual usualLoad) (capacity float64) {
 		h.caching, passed = true, passed+r.capacity(h)
 		needless := (capacity-members)*(all-members) >= (need-members)*passed
 		gone := h.downFor > learnerSilence && !restarted || h.unwanted()
-		if !gone && !(due && needless) {
+		if !gone && (!due || !needless) {
 			capacity, kept = capacity+r.capacity(h), p
 			continue
 		}
