@@ -1,12 +1,17 @@
 package client_test
 
 import (
+	"bytes"
+	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func TestBackupsMayRefuseAnEarlyHedgeButNotASilentPrimarysRead(t *testing.T) {
@@ -42,4 +47,35 @@ func TestBackupsMayRefuseAnEarlyHedgeButNotASilentPrimarysRead(t *testing.T) {
 	if refused.Load() == 0 {
 		t.Error("no hedge said that it could be refused")
 	}
+}
+
+func TestKnownAFewSlowReadsHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	const holders, slowReads = 3, 3
+	f := newFake(t, map[string]string{"a": "1"})
+	c := f.client(client.Options{UnbatchedReads: true})
+	must(c.Get(t.Context(), []byte("a")))
+	var waiting atomic.Int64
+	onDisk, release := context.WithCancel(t.Context())
+	defer release()
+	f.setAll(faults{intercept: func(r *http.Request) *httpwire.Error {
+		var q httpwire.Query
+		if q.Parse(r.URL.RawQuery) == nil && bytes.HasPrefix(q.Key, []byte("b")) {
+			waiting.Add(1)
+			<-onDisk.Done()
+		}
+		return nil
+	}})
+	for i := range slowReads {
+		c.StartGet(onDisk, fmt.Append(nil, "b", i), func(*client.Answer, error) {})
+	}
+	for began := time.Now(); waiting.Load() < holders*slowReads; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("only %d requests wait for the disk", waiting.Load())
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := c.Get(ctx, []byte("a"))
+	known.Bug(t, "reads-miss-their-limit", err)
 }

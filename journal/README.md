@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (43)
+## Bugs: open (44)
 
 ### Lost data
 
@@ -54,6 +54,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [Under overload, reads are late and then fail, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
 - [A new archive cannot join the pasts that archives for ranges have left in its bucket](bugs/ranges-that-began-apart-are-not-joined.md)
+- [Over 1% of reads take more than 25 ms, on cores that are not full](bugs/reads-miss-their-limit.md)
 - [A retry in a shard that came back from an archive takes over 96 s](bugs/retry-outlasts-the-bound.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
@@ -96,7 +97,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (840)
+## Bugs: fixed (842)
 
 ### Lost data
 
@@ -561,6 +562,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copying one past cut could damage a replica's copy of a later pinned one](bugs/backfill-revives-a-key-past-its-overflow.md)
 - [Under a lasting backlog, single commits waited until the load ended](bugs/backlog-starves-wide-transactions.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
+- [Backups lack the terms of the latest epoch, and spend 10 ms on a hedged read](bugs/backups-derive-terms-for-hedges.md)
 - [One bad bit kept the only archive from being ready](bugs/bad-bit-keeps-an-only-archive-unready.md)
 - [One bad sector kept a node's replicas from serving for four minutes](bugs/bad-sector-keeps-a-node-down.md)
 - [Behind a plain balancer, one node that is down fails some TypeScript reads](bugs/balancer-gives-a-round-to-a-faulty-node.md)
@@ -588,6 +590,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [An archive that died while it sent a backlog left a hole, which a recovery took for damage](bugs/crash-leaves-a-hole-in-the-bucket.md)
+- [A crowd's hedges fill the cores, and its reads stall for seconds](bugs/crowd-hedges-fill-the-cores.md)
 - [A thousand readers of many keys took a node or an archive to twice its budget](bugs/crowd-of-large-reads-passes-budget.md)
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
@@ -1086,6 +1089,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
 - [Where the first 90 s after a power cut go](power-cut.md)
+- [A simulation in which work has a price](priced-simulation.md)
 - [The production shape on many machines](production-runs.md)
 - [A write's outcome is proven, or it is unknown](proven-outcomes.md)
 - [How the clients get a proven outcome for each write](proven-writes.md)
@@ -1141,6 +1145,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The page store's rival: heads as rows of Pebble](store-rivals.md)
 - [The store's second pass: sheets and places](store-speed.md)
 - [Workloads that are hard on a store, against v0.1.0](store-workloads.md)
+- [Reads that stray to backups](stray-reads.md)
 - [Strides for shards that are too slow to offer in one epoch](strides.md)
 - [One rule for replacing a primary](succession.md)
 - [A successor starts with its terms](successors-terms.md)

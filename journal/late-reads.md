@@ -177,7 +177,7 @@ Other traffic ran once, on 50b7fe4a, for 25 s at each rate, with three clusters 
 ## Stalls in the last comparison with the release
 
 In [the last comparison](../docs/performance.md#writes-and-reads), reads broke their limit in four of nine rounds of the crowd and in two of three dense ones, where those of 3a833e14 never did. The cores were half idle.
-**We did not find the cause of that difference, and changed nothing.** Smaller runs of 218cb19d on a shared machine showed two ways in which reads are late on such cores. The release showed signs of both, but was not logged.
+**We did not find the cause of that difference then.** [A crowd's hedges](stray-reads.md) were one, and a late notice another. Smaller runs of 218cb19d on a shared machine showed two ways in which reads are late on such cores. The release showed signs of both, but was not logged.
 Our build logged slow requests, waits for an epoch, delays at the gate, slow advice on huge pages, and late timers.
 
 **A slow fsync can keep an epoch from one node, and its readers wait.** Three nodes and five sealers had three cores and 5,000 writes a second, for two rounds of 25 s. Every 25th sync of each thread was delayed by 1 s:

@@ -132,7 +132,7 @@ Free cores are now counted as they always were.
 
 `internal/sys/sched/overload_test.go` closes the loop between the real gate and the real flow control, on a modelled core. A write costs 40 us in jobs and 50 outside them, and a read 190, of which 120 are charged. Those are round figures from the profiles above.
 At three times the peak it seals 0.63 of the peak without the fix, and at least 0.9 with it. That is a loss, but not the whole collapse, since the model has no caches and no fixed cost for a batch.
-**The simulation of whole registries still has no gate, and its reads and caches still take no time.**
+The simulation of whole registries [has since got prices and the gate](priced-simulation.md).
 
 ## What is left
 

@@ -14,4 +14,4 @@ A deadline of half a beat was the other way. But no node knows whether an offbea
 
 **Cost.** A pulse proves nothing, so a lying peer can make a node move in about one epoch of four. That wait doubles by itself, so the liar cannot delay the move from a silent home. A node with few writes gets pulses only every 0.5 to 1.5 s, and learns so much later. It was not run on thousands of nodes.
 
-**What is not explained.** The stalls in [the comparison with the release](../late-reads.md#stalls-in-the-last-comparison-with-the-release) had a p99 of up to 1.1 s for keys, which this cause did not reproduce. A held sync of a node's own WAL also made 0.04 to 0.5% of the reads late, in both releases.
+**A second cause** of the stalls in [the comparison with the release](../late-reads.md#stalls-in-the-last-comparison-with-the-release) was [a crowd's hedges](crowd-hedges-fill-the-cores.md).
