@@ -52,7 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that is out of inodes keeps saying that it has room](bugs/out-of-inodes-flaps.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
-- [Under overload, reads are late and then fail, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
+- [Under overload, some reads are answered late, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
 - [A new archive cannot join the pasts that archives for ranges have left in its bucket](bugs/ranges-that-began-apart-are-not-joined.md)
 - [Over 1% of reads take more than 25 ms, on cores that are not full](bugs/reads-miss-their-limit.md)
 - [A retry in a shard that came back from an archive takes over 96 s](bugs/retry-outlasts-the-bound.md)

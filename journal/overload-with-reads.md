@@ -136,6 +136,4 @@ The simulation of whole registries [has since got prices and the gate](priced-si
 
 ## What is left
 
-- **Reads that cannot be served in time [mostly wait in the client](bugs/overloaded-reads-wait-in-the-client.md),** which has only a few requests on their way to a node. So they are late, and fail after seconds. They cost the node nothing meanwhile, but they are not refused at once.
-- The jobs of caches are `Vital`, so they earn the reads time, and are not charged to them.
-- Hedges and appeals are unchanged. Hedges already have a budget, and a node had three appeals in the run in which we looked.
+Reads that could not be served in time waited in the client, the jobs of caches earned the reads time, and hedges went to full nodes. [Refusing reads](refusing-reads.md) takes those up.

@@ -42,6 +42,17 @@ Three nodes on one core were offered 45,000 writes a second for 12 s, three time
 | With [fewer batches](../fewer-batches.md), at the same time on the next core | 1.2, 1.2, 4.8 | 3.7, 3.5, 5.4 |
 
 An earlier pair, in turns on two cores, had 0.2% and 2.7%. Only a window that leaves the cores idle would end it, and the tables above show that publishers then wait longer in all.
-A light publisher beside a backfill was not timed again.
+
+**A light publisher beside a heavy one** waited as long. On 24 dense nodes at three times the peak, 10 to 30% of its writes were late, and 2 to 6% once the reads were kept to their share.
+The window goes by the node's own jobs, but its backups are full too, so it held well over a second's writes. While both kinds of sender write, it now narrows until about one byte in ten takes over 0.6 s from its batch's close to its refund.
+`TestALightSenderDoesNotWaitBehindAWindowOfAHeavyOnesWrites` shows that. Three nodes shared two cores of a busy machine, and these are all the runs that nothing else disturbed.
+
+| | The light publisher's p99, s | Sealed a second |
+|---|---|---|
+| The wide window | 2.76, 3.17 | 12,200, 18,200 |
+| Narrowed | 2.84, 2.90, 3.05, 2.79, 2.84 | 15,800, 25,400, 19,100, 21,600, 20,200 |
+
+With eight nodes on those cores, the p99 was 3.54 twice with the wide window. Narrowed it was 3.11 and 2.99, and 3.54 in a run in which every shard had got caches. The machine's noise hides what that costs the heavy publisher.
+[On cores of their own](../refusing-reads.md#on-cores-of-their-own) the p99 of each 5 s was 2.7 to 3.8 s, so this is not whole either.
 
 Test: `TestKnownAnOverloadedNodeThatSlowsDownAnswersInTime` shows it in the model, every time.

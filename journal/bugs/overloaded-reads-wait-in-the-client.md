@@ -1,11 +1,19 @@
-# Under overload, reads are late and then fail, in place of being refused at once
+# Under overload, some reads are answered late, in place of being refused at once
 State: open
 Kind: broken promise
 Found by: a tester (a model), in runs at the limits
-Test: `TestKnownASmallExcessOfReadsFailsAtOnce`
+Test: `TestKnownAFloodOfReadsGetsItsShareOfASharedCore`
 
-**How it shows.** At three times the peak, most reads are late by seconds. On three nodes with 128 shards a fifth then failed, while a third more writes were sealed than at the peak.
+**How it showed.** At three times the peak, most reads were late by seconds. On three nodes with 128 shards a fifth then failed.
 
-**Cause.** A node refuses a read that would wait there for over 0.1 s. But the Go client has only a few requests on their way to a node, and keeps the rest in a queue that the node cannot see. Only their timeout bounds that.
+**Cause.** Overdue jobs stopped yielding, so reads waited for a core, which the gate does not see. Where it did hold them, it made the few requests of each client wait, and refused none. The rest queued in the client.
 
-**What is left.** The client could fail a read whose queue is older than its limit. That would also fail the backlog of each short stall, which is now served, so it was not tried. [The journal](../overload-with-reads.md) has the runs.
+**Fix, in part.** Nodes refuse the reads that stay past their share, and a Go client whose callers outrun them fails the excess unsent. A stall's backlog is still served.
+`TestReadsThatKeepComingFasterThanNodesServeThemFailAtOnce` and `TestTheBacklogOfAStallWaitsForFullNodes` show that. [The journal](../refusing-reads.md) has the runs.
+
+**What is left.**
+
+- On cores of their own, 2 to 4% of the reads are still slow, where the aim is 1%. A client that does not outrun the nodes has 5 to 15%.
+- On nodes that share cores, it is 20 to 55%. Their jobs still stop yielding, which the test shows.
+- With its reads, a registry that is held in memory sealed 0.81 of its peak, where the aim is 0.9.
+- The TypeScript client keeps the excess waiting.

@@ -26,7 +26,7 @@ const (
 	// It stays so while it fails one read in shedShare, and some node has refused one within swampMemory. Among many
 	// nodes a few always refuse, and the others have time for their reads.
 	shedShare, swampMemory = 5, 5 * time.Second
-	// Meanwhile no read joins others that have waited for swampedWait at such a node.
+	// Meanwhile no read joins others that have waited for swampedWait in a queue, or for the reply of such a node.
 	swampedWait = 8 * time.Millisecond
 	// A refusal also cuts the share of its reads that the node is sent to cutShare of what it was, once in a pileStep at most.
 	// That grows by shareGrowth a second.
@@ -119,8 +119,8 @@ func (n *Node) pause(at time.Duration) time.Duration { return time.Duration(n.pa
 
 // NoTime returns the failure of a swamped client's read that n could not serve in time, or else nil.
 func (n *Node) NoTime(at time.Duration) error {
-	if within(n.fullAt.Load(), swampMemory, at) && (rand.Float64() >= n.cut.Load().shareAt(at) ||
-		n.pause(at) > 0 || n.Refusing(at) || n.SilentFor(at) >= swampedWait || n.latestReads.stands(at)) {
+	if n.latestReads.stands(at) || within(n.fullAt.Load(), swampMemory, at) &&
+		(rand.Float64() >= n.cut.Load().shareAt(at) || n.pause(at) > 0 || n.Refusing(at) || n.SilentFor(at) >= swampedWait) {
 		return n.errNoTime()
 	}
 	return nil

@@ -5,8 +5,8 @@
 //	reads                                        60% of those too, or 30% beside such upkeep
 //	other upkeep                                 15%
 //
-// While more writes are offered than the process takes, those are shares of what reads and jobs use, so each pays its part
-// of the overhead (journal/overload-with-reads.md).
+// While more writes are offered than the process takes, reads get half of what they and the jobs use, so each pays its part
+// of the overhead (journal/overload-with-reads.md). Reads that stay past their share are refused, and do not wait (journal/refusing-reads.md).
 //
 // The kernel does the fine work. Jobs run on threads that yield, so a read starts at once, in this process
 // or any other. The scheduler only measures what each kind has had, and decides when more may begin.
