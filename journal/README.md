@@ -97,7 +97,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (842)
+## Bugs: fixed (843)
 
 ### Lost data
 
@@ -550,6 +550,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An annex stayed for good on a sector that read only now and then](bugs/annex-stays-on-a-marginal-sector.md)
 - [An archive served nothing after a start on a disk without free inodes](bugs/archive-cannot-start-without-inodes.md)
 - [An archive went on after a failed fsync, and showed a statement that a power cut could take back](bugs/archive-goes-on-after-a-failed-fsync.md)
+- [An archive needed about as much processor time as all the nodes](bugs/archive-needs-as-much-cpu-as-the-nodes.md)
 - [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
 - [`--at` failed behind a front that passes only `/v1/`](bugs/at-fails-behind-a-v1-front.md)
 - [`--at` failed if the only seed was an archive, whose handler panicked](bugs/at-fails-from-an-archive-alone.md)
@@ -965,6 +966,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The whole system against v0.1.0](against-v0.1.0.md)
 - [Backups that do not read their disks](aids.md)
 - [Appeals against a primary that ignores a write](appeals.md)
+- [Should an archive that is behind slow the publishers?](archive-brake.md)
 - [What an archive reports, deletes and borrows](archive-reports.md)
 - [Archives](archive.md)
 - [Promises that changed since b9282241, and text that disagreed](audit-of-the-promises.md)
@@ -983,6 +985,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Placement by measured capacity](capacity.md)
 - [Catching up after a restart or a wipe](catching-up.md)
 - [Changes since b9282241, in full](changes-since-b9282241.md)
+- [An archive that costs a quarter of the nodes](cheap-archive.md)
 - [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
 - [An independent check after the work on speed](check-after-speed.md)
 - [The leader's choice of transactions, in a job](choice-in-a-job.md)
