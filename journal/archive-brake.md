@@ -33,6 +33,6 @@ We did not find out why the brake let go at the end of the third run.
 - **It breaks another.** The manual says that no write waits for an archive, and nobody needs to trust one. With the brake, a slow or dishonest archive can take nine tenths of a node's writes away.
 - **The window is the node's.** An archive for one range would slow every shard that its nodes lead. And a registry's usual load may well come from a few heavy publishers.
 - **Each restart of a large archive would brake the registry,** since it is [slow for some minutes](cheap-archive.md#what-stands-in-the-way). So would a power cut, just when the nodes are catching up.
-- **The cause is now rare, and has a remedy.** [An archive's write](cheap-archive.md) costs a quarter of what it did, `BackupOld` fires long before the hold of an hour ends, and another archive can take half the range.
+- **The cause is now rare, and has a remedy.** [An archive's write](cheap-archive.md) costs about a fifth of what it did, `BackupOld` fires long before the hold of an hour ends, and another archive can take half the range.
 
 An operator who would rather refuse writes than lose epochs is not served by this. A brake that begins only at half the hold would cost nothing in these runs, but saves the epochs only if the archive has half the speed that it needs. That was not built.

@@ -57,7 +57,7 @@ The machine was a crowded Xeon, on which the nodes and sealers took 272 µs a wr
 
 The last gain is not shown, and these replies had only two shards. By `BenchmarkSums`, a term costs 1.9 µs among 256 and 3.5 among 30.
 
-The tester's script has 16 shards, a million records and 4,000 writes a second. Side by side on the same cores, the archive of d1e90294 took 264 µs, or 1.58 of its nodes' time. The new one took 44 µs, or 0.25.
+The tester's script has 16 shards, a million records and 4,000 writes a second. In three runs side by side on the same cores, the archive of d1e90294 took 264, 255 and 249 µs, or 1.50 to 1.63 of its nodes' time. The new one took 44, 46 and 41 µs, or 0.25 to 0.27.
 
 `scripts/archive-cost.sh` then ran once on a quiet 32-core EPYC without AVX-512, with `PAIRS=0`. It had 2,000 shards, 12 million records and 45,000 sealed writes a second, which is each shard's share at the full size.
 All files were on a RAM disk, and the objects went to a folder. A first try on one real disk did not end its preloads in time.
