@@ -31,7 +31,9 @@ Four nodes have 16 shards. The peak is the load that takes four fifths of their 
 | The present gate | 1.30, 1.34, 1.31 | 0.85, 0.92, 0.88 |
 | The same, while one shard has caches and a wiped node copies its shards | 1.17, 1.15, 1.17 | 0.85, 0.95, 0.84 |
 
-Each test takes 3 to 10 s. The first must go on collapsing, or the prices have stopped counting.
+Those are of 358b91fb. With the gate of 98f09d46, which leaves reads more, the first seed has 1.14 and 1.21 in the second row, and 1.03 and 1.23 in the third.
+
+Each test takes 3 to 11 s. The first must go on collapsing, or the prices have stopped counting.
 
 ## What it does not show
 
