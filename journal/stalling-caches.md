@@ -53,7 +53,11 @@ The new program was `1c8a2309`, which lacks the crowd's hedges and all that conc
 
 So the mean keeps the limit, but single half seconds had up to 8%. In the crowd's runs other shards had late acknowledgements too: 1.4% before and 2.4% after, in their worst 2 s. Of their reads, 13 and 35% were late then.
 
-**The crowd is not shown to keep the limit.** Its one process could open only 20,000 files, and may have wanted 27,000 connections. The script can now send the load from several.
+`fa84e8b0` then ran twice, with sixteen cores for the nodes, `PARTS=4`, and the first hot shard's members at 30%. **Keys in four shards kept the limit after 1.5 and 2 s,** with no late half second after that and no read lost.
+
+**The crowd misses the target.** Of 200 clients' reads, 67 and 54% were late from 4 to 10 s, and still 16 to 18% at the end. They lost 152,000 and 47,000 of 500,000, and the first run had 117 writes refused. The old program gave no result within 90 s.
+The members sent 2.2 copies of the shard, and the caches fetched 7.5, where five clients cause 1 and 3.7. The load itself was late for 10 to 22% of its requests. We did not find out why the members sent a second copy.
+Our guess is that 600 requests, and 200 publishers' handshakes, keep a member with 30% of a core from answering its homes in time. And a client that asks each cache five times a second hardly learns which ones stall.
 On four busy cores, 50 clients and 14 caches were in time 2.5 to 3.5 s after the caches came, both before and after the change to their hedges. Two clients needed 1 s. The nodes' cores were full meanwhile, with a pairing for each stray page, and with new connections.
 
 ## Backups make openings

@@ -13,3 +13,4 @@ No write was refused in any of the twelve runs. They served 89,000 to 98,000 rea
 That one run was with the patient client. A wait so long is about what `bench` would have called a refusal, so its limit remains the likeliest cause. Longer runs and slower cores were not tried.
 
 Later, `scripts/turning-hot.sh` sent 50,000 reads and 1,000 writes a second to one-core members, in six cases with each of two programs, and [no write was refused](../stalling-caches.md#on-a-quiet-machine) there either.
+But with 200 clients and members at 30% of a core, one run of two had 117 of 10,000 refused. That is counted with [the crowd](hot-shard-starts-cold.md).

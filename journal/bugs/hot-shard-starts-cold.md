@@ -33,5 +33,5 @@ Reads then stayed late beside caches that stall, and full machines got their cac
 
 Test: `TestTheFirstReadsOfACrowdGoToTheirKeysOwners` shows a part of what is left. `TestTheFirstReadsOfNewCachesKeepTheirLimit`, `TestSlowMembersGetNoMoreWorkThanQuickOnes` and `TestTheBacklogOfACrowdGoesToItsKeysOwners` have what is fixed.
 
-**What is left.** Single half seconds after the fourth second still have up to 5% late reads, on shared cores without IFMA. And there is the crowd. Each of its clients begins at a member, reads at random until it has the strips, and opens up to three connections to each cache.
+**What is left.** Single half seconds after the fourth second still have up to 5% late reads, on shared cores without IFMA. And there is the crowd: with 200 clients and members at 30% of a core, over half of the reads were late from 4 to 10 s, and up to 1% of the writes were refused. Each of its clients begins at a member, reads at random until it has the strips, and opens up to three connections to each cache.
 [The measurements](../stalling-caches.md#on-a-quiet-machine) have both. While the copy is sent, `bench` also drops the reads beyond 20,000 in one process.
