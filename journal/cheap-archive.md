@@ -87,6 +87,7 @@ Each time costs 1 to 2 µs, so at the full size this is the largest part. There 
 - **A registry that was being loaded was copied at 1, 5 and 25 GiB,** and each copy stayed, so 9 GB of records took 20. A volume was ended at five times its first copy, which had been empty. It is now weighed against the live records first, which took 6% of a preload's time.
 - **Dense nodes store a cut later than the archive waited for it.** On 24 machines almost no delta came. The archive then asked for each shard alone, and searched for rows to undo though it had written none. It now asks the holders in turn, for up to a second.
 - **A late shard was checked and exported from the index, on one core.** After a power cut most shards may be late. They now use the heads, and shards are read side by side. That was not timed.
+- **The opening key went to the bucket one file at a time,** at 20 MB a second, which is 14 minutes at the full size. Four now go at once. That was not timed.
 - **A backlog's parts all went before its first segment,** so the backup stood still until the whole backlog was sent. They now go in rounds.
 
 Segments still go one at a time, which is no limit. `BenchmarkBacklog` has a bucket that takes 100 ms for a put and 60 for a read. It sent 147 small epochs a second, 7.8 of 3 MiB, and 2.1 of 26 MiB, which is four times what 50,000 writes a second make.

@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/archivist/objects"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
@@ -161,8 +164,9 @@ func (a *Archive) scrubFolder(ctx context.Context, folder string, entries []buck
 
 // storeKey stores the files with some labels. One that nobody gives delays no other.
 func (a *Archive) storeKey(ctx context.Context, labels map[string]bool) error {
-	var unfetched error
-	store := func(label string, fetch func() ([]byte, error)) error {
+	const filesAtOnce = 4
+	var unfetched atomic.Pointer[error]
+	store := func(ctx context.Context, label string, fetch func() ([]byte, error)) error {
 		if !labels[label] {
 			return nil
 		} else if err := a.library.RoomToCatchUp(); err != nil {
@@ -170,16 +174,25 @@ func (a *Archive) storeKey(ctx context.Context, labels map[string]bool) error {
 		}
 		data, err := fetch()
 		if err != nil {
-			unfetched = fmt.Errorf("%w: %w", errUnfinished, err)
+			unfetched.Store(new(fmt.Errorf("%w: %w", errUnfinished, err)))
 			return ctx.Err()
 		}
 		return objects.Write(ctx, a.shelf.Home(), objects.KeyPrefix(a.params.ID)+"/"+objects.Named(label, data), data)
 	}
-	err := store(objects.ManifestLabel, a.wholeManifest)
-	for shard := uint32(0); err == nil && int(shard) < a.params.Shards(); shard++ {
-		err = store(objects.SliceLabel(shard), func() ([]byte, error) { return a.cfg.Keys.File(shard) })
+	if err := store(ctx, objects.ManifestLabel, a.wholeManifest); err != nil {
+		return err
 	}
-	return cmp.Or(err, unfetched)
+	group, going := errgroup.WithContext(ctx)
+	group.SetLimit(filesAtOnce)
+	for shard := uint32(0); going.Err() == nil && int(shard) < a.params.Shards(); shard++ {
+		group.Go(func() error {
+			return store(going, objects.SliceLabel(shard), func() ([]byte, error) { return a.cfg.Keys.File(shard) })
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil || unfetched.Load() == nil {
+		return err
+	}
+	return *unfetched.Load()
 }
 
 // wholeManifest returns the manifest's file with the keys that only sealers need.
