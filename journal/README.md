@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (44)
+## Bugs: open (45)
 
 ### Lost data
 
@@ -52,6 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that is out of inodes keeps saying that it has room](bugs/out-of-inodes-flaps.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
+- [Under a flood of transactions, full nodes seal well under their peak](bugs/overload-wastes-transactions.md)
 - [Under overload, some reads are answered late, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
 - [A new archive cannot join the pasts that archives for ranges have left in its bucket](bugs/ranges-that-began-apart-are-not-joined.md)
 - [Over 1% of reads take more than 25 ms, on cores that are not full](bugs/reads-miss-their-limit.md)
@@ -82,7 +83,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 - [Clients of 3a833e14, and those that saw a succession which the bucket missed, refuse a recovered registry](bugs/some-clients-refuse-a-recovery.md)
 
-## Bugs: not reproduced (10)
+## Bugs: not reproduced (11)
 
 ### Broken promise
 
@@ -90,6 +91,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
 - [No cache answered for a hot shard within ten seconds](bugs/hot-shard-gets-no-caches.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
+- [Kept history had 4 and 8% late writes near its peak, after a change to transactions](bugs/kept-history-late-near-its-peak.md)
 - [After three overlapping faults, only one node proved some shards at the latest epoch](bugs/latest-epoch-had-one-prover.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)

@@ -60,6 +60,31 @@ The rates are those of the table above. The peaks were not measured again. No ce
 
 We did not look into the cell that failed. The other plain one had 1.2% late before its trigger. The transactions' cells had 1.6 to 2.9% before theirs, and in the one that we opened those were reads.
 
+## With an overload
+
+The overload is three times the peak for a minute, and then half the peak. Its cell is judged from 15 s after it, and must seal 90% of the peak in its last 20 s.
+
+**At 2963fb69 and f927e104, 12 cells of 24 passed, in one run each. The table has not passed whole.** No cell had a wrong answer, or a failover in its judged stretch.
+The first four columns ran eight at a time, each on four threads of one machine. The others ran on a machine that other work kept full. The rates are those of the tables above, and were not measured again.
+Each cell has the percent that were late before its trigger, and then after it.
+
+| Load | Restart | Burst | Pause | Loss | Leader | Overload, with its share of the peak |
+|---|---|---|---|---|---|---|
+| Plain | **18, 57** | **11, 57** | 1.6, 0.56 | **87, 8.4** | **5.3, 11** | 0, 0; 119% |
+| Transactions | **5.2, 2.7** | 0.88, 0.03 | **0.2, 8.2** | 0.91, 0.01 | 1.9, 0.34 | **3.8, 1.9; 40%** |
+| History | 0.67, 0.43 | 0.39, 0 | 0.01, 0 | 0, 0 | 0.89, 0.07 | 4.3, 0; 137% |
+| Mixed | **10, 64** | 1.1, 0 | **0.2, 1.01** | **13, 1.6** | **1.9, 2.1** | **0.66, 5.0; 102%** |
+
+The overloads timed only acknowledgements. Their servers had two threads for the history, and one for four nodes otherwise. The peaks of plain writes and history were measured, and 3,200 keys a second was assumed for the other two.
+
+Nine of the twelve that failed were past the limit before any trigger, so those rates were above 70% of what these machines bore. That includes the plain restart, which had failed before: its backlog drained at 41,000 writes a second beside a load of 32,800, and took 70 s.
+These four finds are not explained by that.
+
+- **Transactions alone sealed 40% of their rate under overload,** and were back 10 s after it. [That is open](bugs/overload-wastes-transactions.md).
+- After the pause they sealed nothing for about 20 s of the next 30, and needed 60 s to catch up. In a second run they caught up in 15 s, and that cell then failed while a build shared its cores.
+- The mixed restart logged two bans, on cores that were full. Its logs were not kept.
+- In the mixed overload, nearly all writes to the hot shard were late, and up to 6% of transactions still were 30 s later.
+
 ## A first run, on starved cores
 
 One cell of 18 passed, in one run each, and two cells were not run. No answer was wrong in any.

@@ -1,10 +1,13 @@
 package pace
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // rounds has ten shards share a backlog, on a node that gets so much work to the sealers in time.
@@ -90,4 +93,24 @@ func TestBesidePlainWritesARoundTriesOnlyALittleMoreThanIsKnownToFit(t *testing.
 			t.Errorf("with %+v it allows %d", c, b.Allows(1e9))
 		}
 	}
+}
+
+// A full node's rounds have time for a work that varies by a third either way, and more parts wait than any can take.
+// A load of the least of that would never be late.
+func TestKnownAFloodOfPartsSealsAsManyAsThePeak(t *testing.T) {
+	const least, most, rounds = 2000, 4000, 1000
+	b, random, sealed := NewBudget(interval/2, 1), rand.New(rand.NewPCG(1, 1)), 0
+	for range rounds {
+		work, timeFor := b.Share(10*most, 10*most), least+random.IntN(most-least)
+		if b.Note(work, work <= timeFor); work <= timeFor {
+			b.HadTimeFor(min(timeFor*keptPercent/100, work*wire.MostGrowth))
+			sealed += work
+		}
+		b.Sealed()
+	}
+	var wasted error
+	if sealed < rounds*least*9/10 {
+		wasted = fmt.Errorf("a round sealed %d on average, where each had time for %d", sealed/rounds, least)
+	}
+	known.Bug(t, "overload-wastes-transactions", wasted)
 }
