@@ -63,6 +63,7 @@ In the burst's first 5 s, a quarter of the reads were slow, which is the pile th
 
 **All the reads and nine tenths of the writes do not fit.** A write cost 56 us and a read 80. If the peak uses a share u of the cores, that load needs 1.46 u, so u must be under 0.7. Peaks within the limits have 0.5 to 0.85.
 With a peak of 13,000, three nodes on two cores were offered 39,000. They sealed 16,100, and 30% of the reads failed. With a share of 0.6, a quarter still did. Before, 19% failed, and nearly all the others were late.
+With the final program and a peak of 16,900, they sealed 27,600, and 40% of the reads failed. **So in that shape there was room for more reads,** and it is the client's cuts and its rule for queues that leave it unused.
 
 **A node that shares its core cannot tell its siblings from a greedy program.** So its overdue jobs stop yielding. With eight nodes on two cores, 20 to 55% of the reads are slow. With jobs that always yielded it was 10 to 23%, and as many writes were sealed.
 But beside a greedy program those would get a sixth of the core, so we did not keep that.

@@ -20,5 +20,8 @@ just after the pause, and 25,000 to 38,000 later.
 With ascending keys one node takes all. Its window was 20 MiB at that memory, which is 81,500 writes an epoch, and it sealed about that many in most epochs, however far behind the sender was. Offered less, it
 worked off the pause's backlog within 10 s. So an appender stays behind while it offers more than the node can take, but the rate does not collapse as it did before flow control.
 
+**Tried again,** once reads were kept to their share, in one run of the same shape at 30,000 a second. The 5 s after the pause sealed 37,400, and the next had 2% of their writes late, so it caught up.
+From the 25th second on it fell behind again, to between 18,700 and 25,100 a second. The machine was very busy, and we did not find out whether that, or the splits, was why.
+
 **What it did find.** Some writes were refused, for [a stall of the first shard](first-shard-stalls-in-a-split.md). That may also be what stopped one early load at 3.1 million records, and what refused
 [4,375 writes of a crowd](../write-stream.md), but neither left a log, and neither was run again.

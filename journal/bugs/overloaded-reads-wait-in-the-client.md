@@ -15,5 +15,6 @@ Test: `TestKnownAFloodOfReadsGetsItsShareOfASharedCore`
 
 - On cores of their own, 2 to 4% of the reads are still slow, where the aim is 1%. A client that does not outrun the nodes has 5 to 15%.
 - On nodes that share cores, it is 20 to 55%. Their jobs still stop yielding, which the test shows.
+- There, 30 to 40% of the reads fail at three times the peak, while more writes are sealed than at the peak.
 - With its reads, a registry that is held in memory sealed 0.81 of its peak, where the aim is 0.9.
 - The TypeScript client keeps the excess waiting.

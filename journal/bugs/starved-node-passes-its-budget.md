@@ -24,3 +24,5 @@ That is not built, and the test is unchanged.
 **Less garbage.** The peak comes from the crowd that asks for replies of 1 MiB and reads none. When the port refused such a reply, its two buffers
 were dropped. They now go back to the stock, and the test takes about 40 collections in place of 90. In twelve runs each, side by side on four cores with
 14 busy loops, the peaks were 231 to 251 MiB before and 218 to 230 MiB after. The limit is still soft.
+
+Two later runs of the test, on four cores that a linter also used, peaked at 221 and 224 MiB.
