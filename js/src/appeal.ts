@@ -6,8 +6,9 @@ import { post, type Routes, Upload, type WritePort } from "./primaries.js";
 import type { Content, Signed } from "./signing.js";
 import { signAll, type Ticket } from "./ticket.js";
 import { claims, type Verdict } from "./verdict.js";
+import { whenLate } from "./waiting.js";
 
-/** Backups that have not refused a part after this long are taken to hold it. */
+/** Backups that have not refused a part while this program has waited so long are taken to hold it. */
 const HELD_AFTER_MS = 1500;
 /** The least time from the end of an appeal to the next. */
 const GAP_MS = 1000;
@@ -55,7 +56,7 @@ function appeal(port: WritePort, ticket: Ticket, contents: Content[], routes: Ro
   return new Promise((resolve, reject) => {
     let [open, earnest] = [0, false];
     const end = () => {
-      clearTimeout(held);
+      cancel();
       resolve();
     };
     const ask = async (url: string, pleas: Signed[]) => {
@@ -91,11 +92,12 @@ function appeal(port: WritePort, ticket: Ticket, contents: Content[], routes: Ro
       ticket.extend(port.dates.now, MOST_SPANS);
       bring(contents).catch(reject);
     };
-    const held = setTimeout(() => {
+    const takeAsHeld = () => {
       // Beside a backup that has no quorum, one that says nothing is down too.
       if (!earnest && hearing.refusal?.reason === "no_quorum") end();
       else insist();
-    }, HELD_AFTER_MS);
+    };
+    const cancel = whenLate(HELD_AFTER_MS, takeAsHeld, HELD_AFTER_MS);
     ticket.begin(port.dates.now);
     bring(contents.slice(0, 1)).catch(reject);
   });

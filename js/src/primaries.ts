@@ -376,11 +376,11 @@ export async function post(port: WritePort, url: string, path: Path, body: Uploa
       });
       body.send(sent);
       if (path !== "appeals") return;
-      setTimeout(() => {
-        if (mayHaveLeft()) return;
+      whenLate(APPEAL_HANDSHAKE_MS, () => {
+        if (ended || mayHaveLeft()) return;
         giveUp();
         reject(new Error(`no handshake within ${APPEAL_HANDSHAKE_MS} ms`));
-      }, APPEAL_HANDSHAKE_MS).unref();
+      });
     });
     if (response.statusCode !== 200) throw await refusalOf(response);
     for await (const frame of framesOf(response)) {

@@ -11,9 +11,9 @@ const LEAST_PAUSE_MS = 10;
 /** A clock that runs only while this program waits. */
 export const waitedMs = (): number => performance.nodeTiming.idleTime;
 
-/** Calls `late` after limitMs, but not before this program has waited for a quick handshake's time. It returns what cancels that. */
-export function whenLate(limitMs: number, late: () => void): () => void {
-  const [enoughMs, until] = [waitedMs() + QUICK_HANDSHAKE_MS, performance.now() + MOST_STRETCH * limitMs];
+/** Calls `late` after limitMs, but not before this program has waited for waitMs. It returns what cancels that. */
+export function whenLate(limitMs: number, late: () => void, waitMs = QUICK_HANDSHAKE_MS): () => void {
+  const [enoughMs, until] = [waitedMs() + waitMs, performance.now() + MOST_STRETCH * limitMs];
   const check = () => {
     if (waitedMs() >= enoughMs || performance.now() >= until) late();
     else timer = setTimeout(check, enoughMs - waitedMs() + LEAST_PAUSE_MS).unref();

@@ -5,7 +5,7 @@ import dns from "node:dns";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TestLog } from "./support/log.js";
-import { configOf, frameOf, publisherOf, scripted, seal, servePrimary, serveShards } from "./support/primary.js";
+import { configOf, frameOf, publisherOf, scripted, seal, serveMembers, servePrimary, serveShards } from "./support/primary.js";
 import { serve } from "./support/server.js";
 
 const limited = { outcome: "refused", reason: "rate_limited" };
@@ -74,11 +74,31 @@ test("a write that waited in a busy program does not fail for want of a root", a
   assert.equal((await publisher.put("k", "v")).outcome, "sealed");
 });
 
+/** Keeps this program from doing anything else. */
+const beBusy = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+
 test("a busy program does not take its link for slow", async (t) => {
   const { publisher, primary } = await scripted(t, seal);
   const reached = publisher.connections.probes.reachesAny([primary.url]);
-  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1200);
+  beBusy(1200);
   assert.equal(await reached, true);
+});
+
+test("a program that is busy during a backup's handshake still appeals", async (t) => {
+  const log = new TestLog().seal(2);
+  const [primary, backup] = [await servePrimary(t, () => limited), await servePrimary(t, () => seal(log))];
+  backup.server.once("connection", () => beBusy(1200));
+  const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [primary, backup])]), { patienceMs: 1 });
+  assert.equal((await publisher.put("k", "v")).outcome, "sealed");
+});
+
+test("a program that is busy during an appeal does not take the backup to hold it", async (t) => {
+  const [log, noQuorum, deadlines] = [new TestLog().seal(2), { outcome: "refused", reason: "no_quorum" }, []];
+  const primary = await servePrimary(t, () => noQuorum);
+  const backup = await servePrimary(t, ({ deadline }) => (deadlines.push(deadline) === 1 && beBusy(1700), noQuorum));
+  const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [primary, backup])]), { patienceMs: 1 });
+  const { outcome, id } = await publisher.put("k", "v");
+  assert.deepEqual([outcome, [parseInt(id.slice(48), 16)]], ["refused", deadlines]);
 });
 
 describe("patience", { concurrency: true }, () => {

@@ -62,6 +62,38 @@ test("a seed's stale statement lets nothing leave, and a wrong clock stops nothi
   }));
 });
 
+test("retired sealers can neither date a write nor decide a retry", async (t) => {
+  useTurnsAsTime(t);
+  const log = new TestLog().seal(5);
+  const retired = Object.assign(log.fork(), { shards: new TestLog().shards });
+  const { registryKey } = (await Verifier.create(log.registryKey)).checkSignedRoot(log.seal(2).replaceSealers().seal(1).signedRoot()).verifier;
+  const epochs = [];
+  const { url } = await servePrimary(t, ({ writes }) => {
+    epochs.push(...writes.map(({ epoch }) => epoch));
+    retired.decide(writes, { outcome: "sealed" });
+    return { outcome: "sealed", proof: retired.prove(0) };
+  });
+  const seeds = [await serveSeed(t, ({ pathname }) => (pathname === "/v1/statement" ? retired : log), url), await serveSeed(t, () => log, url)];
+  const publisher = await publisherOf(t, configOf({ registryKey: Buffer.from(registryKey) }, seeds), once);
+  const results = await Promise.all([publisher.put("a", ""), publisher.put("b", "", { retryOf: `${"3".padStart(16, "0")}${"7".repeat(32)}` })]);
+  assert.deepEqual([results.map(ended), epochs.sort()], [[["refused", "unconfirmed"], ["unknown", "unconfirmed"]], [3, 7]]);
+});
+
+test("a deadline moves only while there is hope, and the id has the highest", async (t) => {
+  useTurnsAsTime(t);
+  const [script, deadlines] = [["overloaded", "no_quorum", "not_primary", "expired"], []];
+  const { publisher } = await scripted(t, (log, _, { deadline }) => {
+    deadlines.push(deadline);
+    if (script.length === 0) return seal(log);
+    // The publisher learns of two more beats with another write's proof.
+    log.passBeats(2);
+    publisher.dates.take(log.statement(), true);
+    return refused(script.shift());
+  }, forEver);
+  const result = await publisher.put("k", "v");
+  assert.deepEqual([result.outcome, deadlines, deadlineOf(result)], ["sealed", [4, 6, 6, 6, 12], 12]);
+});
+
 describe("proofs", { concurrency: true }, () => {
   test("a retry under an id from the far future ends", { timeout: 120_000 }, async (t) => {
     const { publisher } = await scripted(t, () => refused("recovering"), once);
@@ -105,36 +137,6 @@ describe("proofs", { concurrency: true }, () => {
       assert.deepEqual(ended(await publisher.put("a", "")), ["refused", "unconfirmed"]);
     });
   }
-
-  test("retired sealers can neither date a write nor decide a retry", async (t) => {
-    const log = new TestLog().seal(5);
-    const retired = Object.assign(log.fork(), { shards: new TestLog().shards });
-    const { registryKey } = (await Verifier.create(log.registryKey)).checkSignedRoot(log.seal(2).replaceSealers().seal(1).signedRoot()).verifier;
-    const epochs = [];
-    const { url } = await servePrimary(t, ({ writes }) => {
-      epochs.push(...writes.map(({ epoch }) => epoch));
-      retired.decide(writes, { outcome: "sealed" });
-      return { outcome: "sealed", proof: retired.prove(0) };
-    });
-    const seeds = [await serveSeed(t, ({ pathname }) => (pathname === "/v1/statement" ? retired : log), url), await serveSeed(t, () => log, url)];
-    const publisher = await publisherOf(t, configOf({ registryKey: Buffer.from(registryKey) }, seeds), once);
-    const results = await Promise.all([publisher.put("a", ""), publisher.put("b", "", { retryOf: `${"3".padStart(16, "0")}${"7".repeat(32)}` })]);
-    assert.deepEqual([results.map(ended), epochs.sort()], [[["refused", "unconfirmed"], ["unknown", "unconfirmed"]], [3, 7]]);
-  });
-
-  test("a deadline moves only while there is hope, and the id has the highest", async (t) => {
-    const [script, deadlines] = [["overloaded", "no_quorum", "not_primary", "expired"], []];
-    const { publisher } = await scripted(t, (log, _, { deadline }) => {
-      deadlines.push(deadline);
-      if (script.length === 0) return seal(log);
-      // The publisher learns of two more beats with another write's proof.
-      log.passBeats(2);
-      publisher.dates.take(log.statement(), true);
-      return refused(script.shift());
-    }, forEver);
-    const result = await publisher.put("k", "v");
-    assert.deepEqual([result.outcome, deadlines, deadlineOf(result)], ["sealed", [4, 6, 6, 6, 12], 12]);
-  });
 
   test("a write is not refused while its last signature can be sealed", async (t) => {
     let kept;
