@@ -99,7 +99,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (843)
+## Bugs: fixed (845)
 
 ### Lost data
 
@@ -584,6 +584,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
 - [A contended key got two honest primaries banned, and the shard could then not leave the third](bugs/busy-key-bans-honest-primaries.md)
 - [Clients take a busy primary for a distant one, and swamp its backups](bugs/busy-primary-seems-far.md)
+- [A busy TypeScript program dropped its appeal, or put off its refusal by half a minute](bugs/busy-program-spoils-its-appeal.md)
 - [A former holder that had become a cache did not prove its own old epochs](bugs/cache-hides-a-former-holders-epochs.md)
 - [A node that caches many shards searches the states of all for each page](bugs/caches-scan-all-states.md)
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
@@ -751,6 +752,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [After a recovery, one surviving node made a quarter of all commands fail](bugs/old-node-fails-commands-after-recovery.md)
 - [A sealer with an old disk sent the operator to a needless recovery](bugs/old-sealer-says-the-log-is-gone.md)
+- [A TypeScript watcher failed at a gap if a node's statement was a few epochs old](bugs/old-statement-stops-a-watcher.md)
 - [A config from before `keep-history` passes the rehearsal, and cannot restore](bugs/older-config-cannot-restore.md)
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)

@@ -120,13 +120,12 @@ These failed once in a whole run of the tests, at a load of about 500 on 32 core
 
 - `TestARollingUpgradeAndARollbackUnderLoad`: a new archive stayed 61 epochs behind for the two minutes that `ready` waited, and logged nothing. That is how long it had run, so it may have stored no epoch after its first. It passed twice at a load of 130. A real stall is not ruled out.
 - `TestArchivesKeepEveryEpochThroughTheirFaults` was ended after its two minutes. The same command took 54 to 56 s in three runs at a load of about 100, and 53 s with 17d23150.
-- In js/test/gaps.test.js, the watcher whose step outlasts the oldest epoch passed over 14 more. Its window is 6 s, so it probably fell behind.
 
 These failed once in another whole run, at a load of about 230, and were not traced or changed.
 
 - `TestACrowdOfConnectionsTakesTurns` had one request of 3,600 cut off.
 - In js/test/refusals.test.js, a shard with two paused members refused after 11 and 15 beats, where ten are allowed. The TypeScript client's turns for retries had just changed, so that may be a real delay.
-- Two tests of deadlines in js/test/proofs.test.js, and one of the root log in js/test/cluster.test.js, go by the real clock.
+- A test of the root log in js/test/cluster.test.js goes by the real clock.
 
 ## From running the earlier bugs' scripts again
 

@@ -1,7 +1,7 @@
 // Takes a watcher past epochs that are gone. A refusal only makes it look: what it passes, a statement decides.
 
 import type { Span } from "./bytes.js";
-import { StaleRootError } from "./errors.js";
+import { NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import type { Verifier } from "./verifier.js";
 
@@ -16,6 +16,10 @@ export interface GapSource {
   /** Returns the last epoch of the log that the client follows. */
   held(): number;
 }
+
+/** Returns the newest epoch, by its own word, of each node that has refused an epoch as gone. */
+export const calledGoneAt = (error: unknown): number[] =>
+  (error instanceof NoAnswerError ? error.failures : []).flatMap((f) => (f.error instanceof RefusedError && f.error.code === "outside_window" ? f.error.epoch : []));
 
 /**
  * What a watcher has learnt of the epochs after its own.
@@ -40,11 +44,17 @@ export class Gap {
     return this.end <= next ? next : this.end + 2 ** Math.max(this.tries - 1, 0) - 1;
   }
 
-  /** Reports whether a statement calls an epoch gone that no node has proven, and so lets the watcher aim further. */
-  async passes(next: number, epoch: number, calledGone: boolean, signal?: AbortSignal): Promise<boolean> {
+  /**
+   * Reports whether a statement calls an epoch gone that no node has proven, and so lets the watcher aim further.
+   * It takes what `calledGoneAt` gives of the failure.
+   */
+  async passes(next: number, epoch: number, refusedAt: readonly number[], signal?: AbortSignal): Promise<boolean> {
     let stated = await this.fetch(this.source.held(), signal);
+    // The nodes that refused may be far ahead of the statement. If they only claim so, this one stands.
+    const claimed = Math.min(...refusedAt.filter((at) => at > stated.epoch));
+    if (claimed < Infinity && stated.firstKept(epoch) === epoch) stated = await this.fetch(claimed, signal).catch(() => (signal?.throwIfAborted(), stated));
     // If it is the oldest that is kept, the node that refused may be an epoch ahead of the statement.
-    if (calledGone && stated.firstKept(epoch - 1) === epoch) stated = await this.fetch(stated.epoch + 1, signal);
+    if (refusedAt.length > 0 && stated.firstKept(epoch - 1) === epoch) stated = await this.fetch(stated.epoch + 1, signal);
     this.end = stated.firstKept(Math.max(next, this.end));
     this.tries = this.end > epoch ? this.tries + 1 : 0;
     return this.end > epoch;

@@ -16,7 +16,7 @@ import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { LostEpochError, must, NoAnswerError, StaleRootError } from "./errors.js";
 import type { TrustedRoot } from "./follower.js";
-import { Gap, type GapSource } from "./gap.js";
+import { calledGoneAt, Gap, type GapSource } from "./gap.js";
 import { keptAt, meets, stampOf } from "./history.js";
 import { afterHead, type Connection } from "./http.js";
 import type { Nodes } from "./nodes.js";
@@ -334,7 +334,7 @@ export class Watcher {
   private async passOver(epoch: number, error: unknown, signal?: AbortSignal): Promise<undefined> {
     const [{ gap, source }, next, codes] = [this, this.at.epoch + 1, codesOf(error)];
     const mayBeGone = CANNOT_COMPARE.some((code) => codes.includes(code)) || source.newestVerifier().isLost(epoch);
-    if (epoch > source.held() || !mayBeGone || !(await gap.passes(next, epoch, codes.includes("outside_window"), signal))) throw error;
+    if (epoch > source.held() || !mayBeGone || !(await gap.passes(next, epoch, calledGoneAt(error), signal))) throw error;
     // A watcher that is too slow even for the latest epoch would otherwise never end the call.
     const outrun = epoch > next && epoch === source.held();
     if (gap.aim(next) >= source.held()) await this.latest(next, signal);

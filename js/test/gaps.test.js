@@ -65,11 +65,27 @@ test("an epoch that no node has is passed once it has left the window, and no ot
   assert.deepEqual((await step(watcher)).changes.map((c) => text(c.value)), ["lost"]);
 });
 
+test("a gap is passed though the statement at hand is many epochs older than the refusal", async (t) => {
+  const epoch = await put("late", "late");
+  let old;
+  const client = await behindFront(t, (url) => {
+    const heldBack = url.pathname === "/v1/annex" && Number(url.searchParams.get("min_epoch")) <= old.epoch;
+    return heldBack ? { body: old } : undefined;
+  });
+  const watcher = await client.watch({ prefix: "late", epoch: epoch - 1 });
+  // A client that has seen the root after the watcher's asks for no newer one.
+  await client.root({ minEpoch: epoch });
+  old = await (await fetch(`${cluster.urls[0]}/v1/annex?min_epoch=${(await statement()).epoch + 1}`)).json();
+  await untilGone(epoch);
+  assert.deepEqual((await step(watcher)).changes.map((c) => text(c.value)), ["late"]);
+});
+
 test("a watcher whose step over a gap outlasts the oldest epoch resumes, and then misses nothing", async (t) => {
   const epochsGoBy = async (n) => {
     for (let { epoch } = await statement(); n > 0; n--) ({ epoch } = await statement(epoch + 1));
   };
-  const first = await put("slow", "0");
+  // With a change in its first step, the watcher meets the gap however late the writer starts.
+  const first = (await put("slow", "0")) - 1;
   const client = await behindFront(t, (url) => {
     if (url.pathname === "/v1/watch") return { status: 404, body: { error: "not_found", message: "" } }; // Only a watch of many pages has long steps.
     return url.pathname === "/v1/changes" && Number(url.searchParams.get("since")) <= first + 2 ? epochsGoBy(3) : undefined;
