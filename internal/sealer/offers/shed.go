@@ -23,6 +23,28 @@ func MostParts(cores int, memoryBytes int64) int {
 	return int(min(int64(partsPerCore*min(cores, mostCores)), memoryBytes/partBytes))
 }
 
+// A late seal leaves the nodes less time for their offers, so more are dropped, which makes the next seal later still. The room
+// therefore shrinks by lateFactor at each late seal, down to leastParts, and grows by timelyFactor at the others.
+const leastParts, lateFactor, timelyFactor = 10_240, 0.7, 1.1
+
+// Room returns how many parts may wait, of most, after a seal that was proposed late or not.
+func (b *Book) Room(most int, late bool) int {
+	waiting := 0
+	for _, backlog := range b.backlogs {
+		waiting += len(backlog.Parts)
+	}
+	if b.room == 0 {
+		b.room = float64(most)
+	}
+	if late {
+		b.room = lateFactor * min(b.room, float64(waiting))
+	} else {
+		b.room *= timelyFactor
+	}
+	b.room = min(max(b.room, leastParts), float64(most))
+	return int(b.room)
+}
+
 // A share grows by at most mostStep at a seal. Clients keep what was refused, and all that a step lets in comes at once.
 const mostStep = 0.11
 
@@ -30,6 +52,7 @@ const mostStep = 0.11
 const witnessPart = 4
 
 type shedding struct {
+	room float64
 	// everywhere holds for all nodes. One that lists more than its share of the limit has its own as well, so a liar harms only its own shards.
 	everywhere admitted
 	atNode     map[wire.Peer]admitted

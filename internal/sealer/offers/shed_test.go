@@ -184,6 +184,20 @@ func TestT11ALeaderOfTwoCoresTakesTenThousandTransactionsAnEpoch(t *testing.T) {
 	}
 }
 
+func TestT11TheRoomFollowsHowLateTheSealsAre(t *testing.T) {
+	c, most := newCrowd(), MostParts(2, 1<<30)
+	c.seal(c.backlogs(publisher{txns: 15_000}), false)
+	seals := func(count int, late bool) (room int) {
+		for range count {
+			room = c.Room(most, late)
+		}
+		return room
+	}
+	if timely, first, sixth, again := seals(1, false), seals(1, true), seals(5, true), seals(30, false); timely != most || first >= 60_000 || sixth != leastParts || again != most {
+		t.Errorf("with 60,000 parts and time for %d, the room was %d, then %d after a late seal, %d after six, and %d after 30 timely ones", most, timely, first, sixth, again)
+	}
+}
+
 func TestKnownASuddenLoadCostsTheLeaderNoMoreThanItsLimit(t *testing.T) {
 	c := newCrowd()
 	all, held := c.backlogs(publisher{txns: 50_000}), 0

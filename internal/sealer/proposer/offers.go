@@ -13,6 +13,9 @@ import (
 
 // This file runs the leader's choice among the offers, and sends its turns. Package offers has the rest of T5 and T10.
 
+// A seal is late if it is proposed over 1/latePart of the gap between two seals after it was due.
+const latePart = 5
+
 func (p *Proposer) warnOf(l *offers.List) {
 	p.env.Log().Warn("a primary's offers are not those attested, or do not fit their terms", "node", l.By.Node, "shard", l.Shard, "seq", l.Head.Seq)
 }
@@ -38,7 +41,9 @@ func (p *Proposer) choose(seal *ledger.Seal, done func(*offers.Choice)) {
 
 // callTurns follows the proposal of a seal that was due at dueAt, so a node has its turns before the notice (T10).
 func (p *Proposer) callTurns(seal *ledger.Seal, dueAt time.Duration) {
-	p.offers.Limit(offers.MostParts(p.env.Cores(), p.config.OfferBytes), min(len(p.ledger.Nodes), len(p.ledger.Shards)), func() uint32 {
+	late := p.env.Now() - dueAt
+	room := p.offers.Room(offers.MostParts(p.env.Cores(), p.config.OfferBytes), late > p.config.Settings.SealGap()/latePart)
+	p.offers.Limit(room, min(len(p.ledger.Nodes), len(p.ledger.Shards)), func() uint32 {
 		var salt [4]byte
 		_, _ = p.env.Rand().Read(salt[:]) // It never fails.
 		return binary.LittleEndian.Uint32(salt[:])
@@ -48,7 +53,7 @@ func (p *Proposer) callTurns(seal *ledger.Seal, dueAt time.Duration) {
 		p.config.SendToNode(call.Home, &call.Turns)
 	}
 	if log := p.env.Log(); log.Enabled(context.Background(), slog.LevelDebug) {
-		line := []any{"epoch", seal.Epoch, "late_ms", (p.env.Now() - dueAt).Milliseconds(), "cuts", len(seal.Cuts), "checks_ms", p.lastCheckTime.Milliseconds()}
+		line := []any{"epoch", seal.Epoch, "late_ms", late.Milliseconds(), "room", room, "cuts", len(seal.Cuts), "checks_ms", p.lastCheckTime.Milliseconds()}
 		log.Debug("a seal is proposed", append(line, p.offers.Summary(calls)...)...)
 	}
 }

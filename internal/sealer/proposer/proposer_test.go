@@ -1,6 +1,7 @@
 package proposer_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type scene struct {
 	p        *proposer.Proposer
 	entries  []*ledger.Entry // that were proposed
 	due      cadence.Kind
+	dueAt    time.Duration
+	turns    *wire.Turns // the last that were sent
 	barred   bool
 	choosing func() // unless nil, is called as a choice begins
 }
@@ -35,7 +38,7 @@ func (s *scene) Propose(data []byte) bool {
 }
 
 func (s *scene) Outlook(time.Duration) cadence.Outlook {
-	return cadence.Outlook{Due: s.due, BeatAt: time.Hour, NextAt: time.Hour}
+	return cadence.Outlook{Due: s.due, BeatAt: s.dueAt, NextAt: s.dueAt}
 }
 func (s *scene) TookOver(time.Duration)                  {}
 func (s *scene) Tried(cadence.Kind, bool, time.Duration) {}
@@ -54,15 +57,16 @@ func (s *scene) HandBacks(*ledger.Seal, failover.Attester, int, time.Duration) [
 func (s *scene) Wall() time.Time { return time.UnixMilli(1 << 40).Add(s.Time) }
 
 func newScene(t *testing.T) *scene {
-	s := &scene{Registry: ledgertest.New(t), Env: &machinetest.Env{Time: time.Minute}}
+	s := &scene{Registry: ledgertest.New(t), Env: &machinetest.Env{Time: time.Minute}, dueAt: time.Hour}
 	alone := clock.New(s)
 	for _, known := alone.Now(); !known; _, known = alone.Now() {
 		s.Time += clock.CheckInInterval // A clock first holds to its time for a while.
 	}
 	s.p = proposer.New(s.Env, proposer.Config{
-		Settings: &s.Settings, Shards: len(s.Shards), PoolBytes: 1 << 20, OfferBytes: 1 << 20, Checker: s.Setup.Checker, Cadence: s, Failover: s,
+		Settings: &s.Settings, Shards: len(s.Shards), PoolBytes: 1 << 20, OfferBytes: 1 << 26, Checker: s.Setup.Checker, Cadence: s, Failover: s,
 		Complete: func(*ledger.Seal) {}, ReviewHold: func(*ledger.State) map[wire.Peer]bool { return nil },
-		Health: health.NewTracker(s.Now, ledgertest.Interval), Clock: alone, Barred: func(uint64) bool { return s.barred },
+		SendToNode: func(_ wire.Peer, m wire.ForNode) { s.turns, _ = m.(*wire.Turns) },
+		Health:     health.NewTracker(s.Now, ledgertest.Interval), Clock: alone, Barred: func(uint64) bool { return s.barred },
 	})
 	s.p.Attach(s)
 	s.p.Follow(s.Ledger)
@@ -154,5 +158,22 @@ func TestT6NothingThatCouldUnfitACutIsProposedWhileItsTransactionsAreChosen(t *t
 	}
 	if s.p.Flush(); len(s.entries) != 2 || len(s.entries[1].Grants) != 1 {
 		t.Errorf("%d entries were proposed, want the seal and then the grant", len(s.entries))
+	}
+}
+
+func TestT11ALateLeaderShedsWhatATimelyOneTakes(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		s, backlog := newScene(t), &wire.Backlog{Room: wire.MaxBacklog, Parts: make([]wire.WaitingPart, 16_000)}
+		for i := range backlog.Parts {
+			backlog.Parts[i] = wire.WaitingPart{Here: 1, Total: 1, Work: 1, Places: 1}
+			binary.BigEndian.PutUint16(backlog.Parts[i].Fingerprint[:], uint16(i))
+		}
+		s.p.HearReport(s.Node(s.Shards[0].Primary), &wire.Report{Backlog: backlog})
+		if s.dueAt = s.Time; late {
+			s.dueAt -= s.Settings.SealGap() / 3
+		}
+		if s.tick(cadence.Beat); (s.turns.Shed > 0) != late {
+			t.Errorf("with late=%t, it sheds %d of %d", late, s.turns.Shed, wire.ShedParts)
+		}
 	}
 }
