@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -74,7 +75,14 @@ func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure erro
 	}
 	next, g := w.state.Signed.Epoch+1, &w.gap
 	s, err := w.client.annexed(ctx, w.latest)
-	if err == nil && errors.Is(failure, ErrOutsideWindow) && w.firstKept(s, epoch-1) == epoch {
+	calledGone := errors.Is(failure, ErrOutsideWindow)
+	if claimed := remote.EpochOf(failure); err == nil && calledGone && claimed > s.Epoch && w.firstKept(s, epoch) == epoch {
+		// The node that refused may be far ahead of the statement. If it only claims so, this one stands.
+		if newer, err := w.client.annexed(ctx, claimed); err == nil {
+			s = newer
+		}
+	}
+	if err == nil && calledGone && w.firstKept(s, epoch-1) == epoch {
 		// It is the oldest that is kept, and the node that refused may be an epoch ahead of the statement.
 		s, err = w.client.annexed(ctx, s.Epoch+1)
 	}

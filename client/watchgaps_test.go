@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -210,6 +211,35 @@ func TestAWatchThatReachesOnlyItsOneSeedPassesAGap(t *testing.T) {
 	f.nodes[0].set(lacking(gone, gone, httpwire.Error{Code: httpwire.OutsideWindow}))
 	for _, n := range f.nodes[1:] {
 		n.kill()
+	}
+	wantStep(t, w, after, "after")
+}
+
+func TestAWatchPassesAGapThoughTheFirstStatementIsOld(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, fruit)
+	f.keep(4)
+	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+	gone, after := f.put(map[string]string{"apple": "gone"}), f.put(map[string]string{"apple": "after"})
+	f.mu.Lock()
+	old := codec.Append(nil, f.annexed(f.history, after))
+	f.mu.Unlock()
+	// The nodes name an epoch that is not sealed yet, which must neither move the watcher nor hold it.
+	behind := lacking(gone, gone, httpwire.Error{Code: httpwire.OutsideWindow, Epoch: after + 4})
+	behind.instead = func(w http.ResponseWriter, r *http.Request) bool {
+		var q httpwire.Query
+		if _ = q.Parse(r.URL.RawQuery); r.URL.Path != httpwire.PathAnnex || q.MinEpoch > after {
+			return false
+		}
+		_, _ = w.Write(old)
+		return true
+	}
+	f.setAll(behind)
+	if update, err := w.Next(t.Context()); err == nil {
+		t.Fatalf("it went from epoch %d to %d", update.Since, update.Signed.Epoch)
+	}
+	for range 4 {
+		f.put(nil)
 	}
 	wantStep(t, w, after, "after")
 }

@@ -752,7 +752,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [After a recovery, one surviving node made a quarter of all commands fail](bugs/old-node-fails-commands-after-recovery.md)
 - [A sealer with an old disk sent the operator to a needless recovery](bugs/old-sealer-says-the-log-is-gone.md)
-- [A TypeScript watcher failed at a gap if a node's statement was a few epochs old](bugs/old-statement-stops-a-watcher.md)
+- [A watcher failed at a gap if a node's statement was a few epochs old](bugs/old-statement-stops-a-watcher.md)
 - [A config from before `keep-history` passes the rehearsal, and cannot restore](bugs/older-config-cannot-restore.md)
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
