@@ -99,7 +99,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (845)
+## Bugs: fixed (846)
 
 ### Lost data
 
@@ -538,6 +538,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With one machine of five dead, a restart of two others stopped roots until the operator named the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)
 - [After a full stop, three sealers wait for a successor whose `join` is unfinished, and that `join` waits for them](bugs/unfinished-join-blocks-a-full-start.md)
 - [One object that the server could not read cost a rebuilt archive the later epochs of its volume](bugs/unreadable-object-blocks-a-rebuilt-archive.md)
+- [An archive stores nothing more after a table of its index becomes unreadable](bugs/unreadable-table-stalls-an-archive.md)
 - [A sealer's `join` that is finished after the upgrade makes a sealer that cannot start, and no root comes](bugs/upgrade-spoils-an-unfinished-join.md)
 - [Writes whose connections were closed for room shut the write port until they were decided](bugs/waiting-writes-shut-the-write-port.md)
 - [A watch hangs at a volume that will never open](bugs/watch-hangs-at-a-dead-volume.md)

@@ -217,3 +217,7 @@ The fourth column was mostly run before the restoring. So CI's eight seeds are a
 
 "One shard's proof seals a transaction" ended `refused timed_out` once on a crowded machine. The 28 cases ran at once in one process, on the real clock, so a starved process missed the client's own limits. With pauses of 1.3 to 1.9 s, that case failed in one run of three.
 They now run in turn on the clock of turns, with the same assertions, and passed three such runs.
+
+## The cheaper archive
+
+No test of `internal/archivist` or `internal/sys/bucket` lost a line, beyond a field that the tests' archives gained. Two guards of `scripts/sabotage.sh` follow code that moved, and break the same checks as before. That is by reading.

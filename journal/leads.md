@@ -96,6 +96,12 @@ These come from later changes, and were only read.
 - A purge does not reach a bucket that only removed archives have used, and nothing says so.
 - Under format 4 the ledger keeps no earlier retention, so an archive may miss the one that `retain` passes through.
 
+## Archives, with their file of heads
+
+- The file counts against `retain --disk`, and twice while a volume is copied. For 100,000 records of 40 bytes it had 2.3 times their bytes, so a budget of six times such records may be passed by more than before. That was not run.
+- It does not shrink after a bulk delete, and keeps deleted keys, until its volume ends. A purge did remove it.
+- A table that cannot be opened for a compaction, as with `EACCES`, is still found only by a read or the scrub. One that cannot be read [is found at once](bugs/unreadable-table-stalls-an-archive.md).
+
 ## Overload, after its fixes
 
 The runs are single pairs on two cores of a busy machine.

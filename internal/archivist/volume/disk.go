@@ -16,7 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
-// This file stands between Pebble and the disk, to spare it two faults that it takes badly.
+// This file stands between Pebble and the disk, to spare it the faults that it takes badly.
 
 const (
 	logSuffix, tableSuffix = ".log", ".sst"
@@ -46,15 +46,23 @@ func (d disk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil || !strings.HasSuffix(path, tableSuffix) {
 		return f, err
 	}
-	return table{f}, nil
+	return table{f, d.volume}, nil
 }
 
 // A table refuses a bad block at once. Pebble would first search it for a flipped bit, at
 // each read and only to describe it, which takes half a minute for a block of 1 MiB.
-type table struct{ vfs.File }
+//
+// It also tells its volume of a read that fails. The reader may be a compaction, which Pebble would try again for ever.
+type table struct {
+	vfs.File
+	volume *Volume
+}
 
 func (t table) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := t.File.ReadAt(p, offset)
+	if MayPass(err) {
+		_ = t.volume.suspect(err) // The reader has err.
+	}
 	if end := n - checksumBytes; n == len(p) && n > maxFooterBytes && checksum(p[:end]) != binary.LittleEndian.Uint32(p[end:]) {
 		return 0, fmt.Errorf("%w: the block at byte %d of a table fails its checksum", pebble.ErrCorruption, offset)
 	}

@@ -191,6 +191,8 @@ func (b *rowBatch) flush() error {
 func (w *Writer) addRows(add func(db *pebble.DB, b *rowBatch) error) error {
 	if err := w.library.Room(); err != nil {
 		return err
+	} else if w.unread.Load() {
+		return ErrDamaged // Its compactions may fail, and Pebble would soon have each write wait for them.
 	}
 	return w.use(func(db *pebble.DB) error {
 		b := &rowBatch{Batch: db.NewBatch(), w: w}
