@@ -1,5 +1,7 @@
 # Refusing reads at once
 
+**The swamped Go client of this entry was undone,** since it [failed bursts that should have waited](bugs/burst-of-reads-is-shed.md). The figures below were measured with it. The rest of the design stands.
+
 ## The problem
 
 At three times the peak, reads waited for seconds in the Go client, and then failed. On 24 dense nodes, 80 to 95% were late and only 0 to 20% refused, and the sealed rate sagged from 47,000 to 28,000.
@@ -25,7 +27,7 @@ and the one thread that answers reads got only its turn among all the others. Th
 | A patient client, in Go and TypeScript | It sits out the pause that a refusal names, at the same node. So a backlog keeps its order, and does not go to the backups |
 | A swamped Go client | Its pile of reads has set a new height three times in a row, 0.2 s apart, while nodes refuse. Each refusal cuts what it sends that node by a quarter, and that grows again by a tenth a second. The rest fail unsent, as does a read that would join a standing queue |
 
-Callers that wait before they start more have a level pile, a burst has a falling one, and a stall brings no refusals. None of those swamps a client.
+Callers that wait before they start more have a level pile, a burst has a falling one, and a stall brings no refusals. We thought that none of those swamps a client, which was wrong for any pile that takes 0.6 s to build.
 
 ## What we tried
 

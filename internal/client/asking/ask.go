@@ -125,7 +125,6 @@ type asking[T any] struct {
 	seeds      []*remote.Node                  // nil until their turn begins
 	mapped     []*remote.Node                  // the round's nodes at that time
 	busy       bool                            // see isBusy
-	shed       error                           // with which it has ended, since the client is swamped
 	lastResort bool                            // it began when all the rounds had failed
 }
 
@@ -163,7 +162,7 @@ func (a Ask[T]) runOnce(ctx context.Context, k *Asker) (*asking[T], error) {
 
 // begin asks the first node, and returns how long to wait.
 func (s *asking[T]) begin(ctx context.Context) time.Duration {
-	if s.beginRound(); s.shedUnasked() || !s.askNext(ctx) {
+	if s.beginRound(); !s.askNext(ctx) {
 		return s.pause()
 	}
 	s.race(ctx)
@@ -213,7 +212,7 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 	timer := time.NewTimer(max(wait, soonest))
 	defer timer.Stop()
 	defer s.withdraw()
-	for ; s.shed == nil; timer.Reset(max(wait, soonest)) {
+	for ; ; timer.Reset(max(wait, soonest)) {
 		var r remote.Reply[T]
 		due := remote.Now() + wait
 		select {
@@ -234,7 +233,6 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 			return s.failures[r.From]
 		case ctx.Err() != nil:
 			return s.giveUp(ctx)
-		case s.shed != nil:
 		case s.shortcutFailed():
 			return s.failure()
 		case r.From == nil && s.onlySilentSeedsLeft():
@@ -254,8 +252,6 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 			wait = s.roundPause()
 		}
 	}
-	s.asker.Directory.Swamp().Shed()
-	return s.shed
 }
 
 // giveUp never returns nil. No failure is on record when the time ran out
@@ -537,7 +533,6 @@ func (s *asking[T]) fail(n *remote.Node, err error, retried bool) {
 	if s.asker.OnFailure != nil {
 		s.asker.OnFailure(n, err)
 	}
-	s.shedBy(n, err)
 	if s.record(n, err); errors.Is(err, remote.ErrNotSent) {
 		s.credit, s.transient = s.credit+1, true
 		return

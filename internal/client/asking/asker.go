@@ -47,7 +47,7 @@ type Asker struct {
 // New returns an asker that has seen no latency yet.
 func New(config Config) *Asker {
 	k := &Asker{Config: config}
-	k.lines[small] = line{size: small, most: smallWidth, width: smallWidth, timeout: config.Timeout, swamp: config.Directory.Swamp()}
+	k.lines[small] = line{size: small, most: smallWidth, width: smallWidth, timeout: config.Timeout}
 	k.lines[large] = line{size: large, most: largeWidth, width: largeWidth, timeout: config.Timeout}
 	for _, p := range []**Pace{&k.KeyPace, &k.HotKeyPace, &k.OldKeyPace, &k.RangePace, &k.RootPace, &k.MapPace} {
 		*p = newPace(firstLatency, MaxHedgeDelay)

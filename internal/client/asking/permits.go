@@ -52,11 +52,9 @@ type line struct {
 	size    size
 	most    int
 	timeout time.Duration
-	swamp   *remote.Swamp // may be nil
 
 	mu              sync.Mutex
 	width, underWay int
-	waiting         int
 	narrowings      int
 	queues          queueHeap // in which some wait
 	sweeping        bool
@@ -76,7 +74,6 @@ type Permit struct {
 func (l *line) enter(ctx context.Context, subject *Subject, begin func(Permit, error)) {
 	q := &subject.queues[l.size]
 	l.mu.Lock()
-	l.swamp.Begin(l.underWay+l.waiting, remote.Now())
 	if len(q.waiting) == 0 && q.underWay == 0 {
 		q.movedAt, q.failure = remote.Now(), nil
 	}
@@ -87,7 +84,6 @@ func (l *line) enter(ctx context.Context, subject *Subject, begin func(Permit, e
 		return
 	}
 	defer l.mu.Unlock()
-	l.waiting++
 	if q.waiting = append(q.waiting, waiter{ctx, remote.Now(), begin}); len(q.waiting) == 1 {
 		heap.Push(&l.queues, q)
 	}
@@ -115,7 +111,6 @@ func (l *line) sweep() {
 			heap.Push(&l.queues, q)
 		}
 	}
-	l.waiting -= len(ended)
 	if l.sweeping = len(l.queues) > 0; l.sweeping {
 		time.AfterFunc(sweepGap, l.sweep)
 	}
@@ -206,7 +201,6 @@ func (t Permit) leave(ctx context.Context, err error) {
 		default:
 			failure = q.failure
 		}
-		l.waiting--
 		if q.waiting[0], q.waiting = (waiter{}), q.waiting[1:]; len(q.waiting) > 0 {
 			heap.Fix(&l.queues, 0)
 		} else {

@@ -46,7 +46,6 @@ type Directory struct {
 
 	surveys   atomic.Int32 // under way
 	recheckAt atomic.Int64
-	swamp     Swamp
 }
 
 // NewDirectory returns a directory whose nodes' requests end with lifetime, or after timeout.

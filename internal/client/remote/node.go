@@ -47,12 +47,11 @@ type Node struct {
 	stalls    stalls
 	machine   *machine // nil unless it is a directory's
 
-	heardAt      atomic.Int64 // when it last replied to anything
-	awayAt       atomic.Int64 // when it last left a request without a reply
-	sendingAt    atomic.Int64 // when some of a large reply last came
-	crawlingAt   atomic.Int64 // the same, of one that had been arriving for crawlTime
-	fullAt       atomic.Int64 // when it last refused a read for its load
-	cut          atomic.Pointer[cut]
+	heardAt      atomic.Int64        // when it last replied to anything
+	awayAt       atomic.Int64        // when it last left a request without a reply
+	sendingAt    atomic.Int64        // when some of a large reply last came
+	crawlingAt   atomic.Int64        // the same, of one that had been arriving for crawlTime
+	fullAt       atomic.Int64        // when it last refused a read for its load
 	pausedUntil  atomic.Int64        // see fetchInTurn
 	arriving     func(time.Duration) // NoteSending, bound once
 	misledUntil  atomic.Int64        // its maps are not wanted before

@@ -339,17 +339,10 @@ func (b *Batcher) sendReads(n *Node, q *readQueue, batch []KeyRead) {
 
 // turnsBack reports whether it has ended reads unsent, since n has failed or refused others while they waited for it.
 func turnsBack(n *Node, batch []KeyRead, at time.Duration) bool {
-	var err error
-	switch {
-	case batch[0].ticket == nil || slices.ContainsFunc(batch, func(r KeyRead) bool { return r.Insistent }):
-		return false
-	case n.Breaker.HoldsBack(batch[0].queuedAt, at):
-		err = unsent{n.Breaker.Cause()}
-	case n.pause(at) > 0 && n.directory.Swamp().On(at):
-		err = n.errNoTime()
-	default:
+	if batch[0].ticket == nil || slices.ContainsFunc(batch, func(r KeyRead) bool { return r.Insistent }) || !n.Breaker.HoldsBack(batch[0].queuedAt, at) {
 		return false
 	}
+	err := unsent{n.Breaker.Cause()}
 	for _, read := range batch {
 		read.Deliver(Reply[httpwire.Answer]{From: n, Err: err})
 	}

@@ -2,11 +2,13 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A backlog of reads that nobody waits for must not keep a node's connections busy
@@ -141,4 +143,20 @@ func TestAWithdrawnReadIsNotSent(t *testing.T) {
 	if !b.Enqueue(n, KeyRead{Ctx: t.Context(), Query: new(httpwire.Query)}).Take() || len(n.latestReads.take(b.readLimits())) > 0 {
 		t.Error("the read was sent")
 	}
+}
+
+func TestKnownReadsThatCannotBeServedInTimeFailAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n, refused := &Batcher{Unbatched: true}, new(Node), false
+		n.latestReads.senders = minWindow
+		read := KeyRead{Ctx: t.Context(), Query: new(httpwire.Query), Deliver: func(Reply[httpwire.Answer]) { refused = true }}
+		c.Enqueue(n, read)
+		time.Sleep(5 * time.Second)
+		c.Enqueue(n, read)
+		var shown error
+		if synctest.Wait(); !refused {
+			shown = errors.New("a read joined a queue whose first has waited for 5 s")
+		}
+		known.Bug(t, "overloaded-reads-wait-in-the-client", shown)
+	})
 }

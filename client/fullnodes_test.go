@@ -1,11 +1,9 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +14,7 @@ import (
 )
 
 // fullNodes returns a client of nodes that serve so many keys a second among them, and ask the other readers for a short pause.
-func fullNodes(t *testing.T, perSecond rate.Limit, stall *sync.RWMutex) (*client.Client, *rate.Limiter) {
+func fullNodes(t *testing.T, perSecond rate.Limit, stall *sync.RWMutex) *client.Client {
 	f, share := newFake(t, nil), rate.NewLimiter(perSecond, 10)
 	f.setAll(faults{instead: func(w http.ResponseWriter, r *http.Request) bool {
 		stall.RLock()
@@ -34,45 +32,40 @@ func fullNodes(t *testing.T, perSecond rate.Limit, stall *sync.RWMutex) (*client
 	if _, err := c.Get(t.Context(), []byte("a")); err != nil {
 		t.Fatal(err)
 	}
-	return c, share
+	return c
 }
 
-func TestReadsThatKeepComingFasterThanNodesServeThemFailAtOnce(t *testing.T) {
+// Until it ends, such a job looks just like readers who will outrun the nodes for ever.
+func TestAJobThatOutrunsFullNodesGetsAllItsReads(t *testing.T) {
 	t.Parallel()
-	c, share := fullNodes(t, 50, new(sync.RWMutex))
-	var atOnce atomic.Int64
-	var reads sync.WaitGroup
-	tick := time.NewTicker(2 * time.Millisecond)
-	defer tick.Stop()
-	for i := 0; atOnce.Load() < 500; i++ {
-		if <-tick.C; i == 10_000 {
-			t.Fatalf("only %d of %d reads failed at once", atOnce.Load(), i)
-		}
-		began := time.Now()
-		reads.Add(1)
-		c.StartGet(t.Context(), fmt.Append(nil, "a", i), func(_ *client.Answer, err error) {
-			defer reads.Done()
-			// Going through the nodes would take the pauses of six rounds.
-			if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Code == string(httpwire.Overloaded) && time.Since(began) < time.Second {
-				atOnce.Add(1)
+	const count = 1500
+	for name, window := range map[string]int{"a burst": count, "a window": count * 2 / 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := fullNodes(t, 150, new(sync.RWMutex))
+			var reads sync.WaitGroup
+			var first sync.Once
+			underWay, pace := make(chan struct{}, window), rate.NewLimiter(600, 10)
+			for i := range count {
+				_ = pace.Wait(t.Context())
+				underWay <- struct{}{}
+				reads.Add(1)
+				c.StartGet(t.Context(), fmt.Append(nil, "a", i), func(_ *client.Answer, err error) {
+					defer reads.Done()
+					if <-underWay; err != nil {
+						first.Do(func() { t.Errorf("read %d: %v", i, err) })
+					}
+				}, client.Unchecked())
 			}
-		}, client.Unchecked())
-	}
-	share.SetLimit(rate.Inf)
-	reads.Wait()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		if _, err := c.Get(t.Context(), []byte("a")); err == nil {
-			break
-		} else if time.Now().After(deadline) {
-			t.Fatalf("long after the flood: %v", err)
-		}
+			reads.Wait()
+		})
 	}
 }
 
 func TestTheBacklogOfAStallWaitsForFullNodes(t *testing.T) {
 	t.Parallel()
 	var stall sync.RWMutex
-	c, _ := fullNodes(t, 300, &stall)
+	c := fullNodes(t, 300, &stall)
 	stall.Lock()
 	var reads sync.WaitGroup
 	var first sync.Once
