@@ -37,8 +37,8 @@ func (f *farMisses) note(strip int) bool {
 	return count >= popularMisses
 }
 
-// Refers is told that a reader of key alone has missed its page. It returns the caches that the reader is to ask
-// instead, the key's owner first, or nil if this one is to fetch the page.
+// Refers is told that a reader of key alone has missed its page. It returns the nodes that the reader is to ask
+// instead, the key's owner first, or nil if this one is to fetch the page. The members come last, in case those caches are dead.
 func (c *Cache) Refers(key []byte) []wire.Peer {
 	s := c.ShardOf(key)
 	if s == nil || s.Strips() == nil {
@@ -53,5 +53,5 @@ func (c *Cache) Refers(key []byte) []wire.Peer {
 	near := slices.Clone(s.Caches[max(0, owner-1):min(owner+2, len(s.Caches))])
 	i := slices.Index(near, s.Caches[owner])
 	near[0], near[i] = near[i], near[0]
-	return near
+	return append(near, s.membersFor(owner)...)
 }

@@ -176,10 +176,10 @@ func (s *Service) lookInCache(waits patience, c *cachedKey, epoch uint64, key []
 
 var errAnothers = errors.New("another cache has that key")
 
-// referral returns a refusal that names some caches, or nil if it can name none.
-func (s *Service) referral(caches []wire.Peer, why error) *httpwire.Error {
+// referral returns a refusal that names some holders, or nil if it can name none.
+func (s *Service) referral(holders []wire.Peer, why error) *httpwire.Error {
 	var nodes []httpwire.Node
-	for _, p := range caches {
+	for _, p := range holders {
 		if node, ok := s.Address(p); ok {
 			nodes = append(nodes, node)
 		}

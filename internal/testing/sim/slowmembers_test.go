@@ -367,3 +367,21 @@ func TestACacheRefersRandomReadersToTheOwnerAndServesAPopularKey(t *testing.T) {
 		}
 	}
 }
+
+// A redirect, or a node that fetches for its reader, tries only the nodes that are named.
+func TestAReferralLeadsToAnAnswerThoughTheOwnerAndItsNeighboursAreDead(t *testing.T) {
+	h := newHotCluster(t, 24, func(l *layout) { l.pageRecords = 2 })
+	h.seals(2)
+	key, epoch := keyName(keyCount*3/4), h.epoch()-1
+	refusal, ok := errors.AsType[*httpwire.Error](h.ask(h.process(h.shard().Caches[0]), h.keyAt(epoch, key)))
+	if !ok {
+		t.Fatal("the first cache did not refer a distant key")
+	}
+	i := slices.IndexFunc(refusal.Nodes, func(n httpwire.Node) bool { return !slices.Contains(h.shard().Caches, n.ID) })
+	if i < 1 {
+		t.Fatalf("it named %v, want caches and then members", refusal.Nodes)
+	}
+	if err := h.ask(h.process(refusal.Nodes[i].ID), h.keyAt(epoch, key)); err != nil {
+		t.Errorf("the first after the caches answered %v", err)
+	}
+}
