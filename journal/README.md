@@ -53,7 +53,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [Under a flood of transactions, full nodes seal well under their peak](bugs/overload-wastes-transactions.md)
-- [Under overload, some reads are answered late, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
+- [Under overload, reads are answered late, in place of being refused at once](bugs/overloaded-reads-wait-in-the-client.md)
 - [A new archive cannot join the pasts that archives for ranges have left in its bucket](bugs/ranges-that-began-apart-are-not-joined.md)
 - [Over 1% of reads take more than 25 ms, on cores that are not full](bugs/reads-miss-their-limit.md)
 - [A retry in a shard that came back from an archive takes over 96 s](bugs/retry-outlasts-the-bound.md)
@@ -99,7 +99,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (846)
+## Bugs: fixed (848)
 
 ### Lost data
 
@@ -580,6 +580,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
 - [After a bulk delete, `retain --disk` was not kept](bugs/budget-after-a-bulk-delete.md)
+- [Beside full nodes, the Go client failed most of a burst of reads](bugs/burst-of-reads-is-shed.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Bursts of writes kept a small hold from ending before it had filled a disk](bugs/bursts-hide-a-hold-that-fills-a-disk.md)
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
@@ -814,6 +815,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`serve` and `ready` passed over a node whose volume was not mounted, so a rolling restart took every node down](bugs/ready-skips-missing-process.md)
 - [`/readyz` turned 503 on every node once the sealers stopped, so a load balancer dropped nodes that still served reads](bugs/readyz-fails-without-sealers.md)
 - [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
+- [A live cache refused a key whose owner and neighbours were dead](bugs/referral-to-dead-caches.md)
 - [A shard without a quorum took up to 55 s to refuse a client that had connections to it](bugs/refusal-waits-for-a-silent-node.md)
 - [An epoch that was refused for damage was not reported as a gap](bugs/refused-epoch-is-no-gap.md)
 - [Reads that busy holders refused all went on to the seeds](bugs/refused-reads-swamp-the-seeds.md)

@@ -221,3 +221,17 @@ They now run in turn on the clock of turns, with the same assertions, and passed
 ## The cheaper archive
 
 No test of `internal/archivist` or `internal/sys/bucket` lost a line, beyond a field that the tests' archives gained. Two guards of `scripts/sabotage.sh` follow code that moved, and break the same checks as before. That is by reading.
+
+## Stalling caches, and the gate's refusals
+
+| Change | Verdict |
+|---|---|
+| Reads stay with their own cache while most are late, and no longer while all are new | Sound. The rule itself changed, and both its sides are checked, at the start and long after |
+| A first round has four caches | Sound. It still has no member, and the last two must be spared after refusals |
+| A cache that has stopped at the start may cost 0.4 s, from 1 s | Stricter |
+| A cache that stays may lie from two places before its mark to seven after, from five on each side | As strict. The window is ten places wide, from eleven |
+| Slow holders keep 16 caches | Sound. It is still an exact count, of the new rule |
+| The shard whose readers must not excuse a slow node has fewer pages | Sound. Without that it gets no cache, so the test would show nothing. We ran it so, and the node was relieved too |
+| Reads beside a slow primary must pass, and a harder case is the known failure | Stricter |
+| The gate's floods ignore waits in their first second | Eased, since nothing bounded those. The limit of 0.1 s holds for them again, and the test passes. That four floods now expect refusals is the new rule |
+| The known failure of reads that wait in the client was replaced | It is back, since [the fix was undone](bugs/burst-of-reads-is-shed.md). The two tests of that fix went with it |

@@ -25,7 +25,7 @@ type flood struct {
 }
 
 // run returns the cores' worth of reads that were charged once the jobs were behind, the refusals and the longest wait of a read that
-// was served after the first second.
+// was served. In the first second, only a wait beyond the limit counts.
 func (f flood) run(t *testing.T, prepare ...func(*Gate)) (cores float64, refused int64, longest time.Duration) {
 	const slack, length = 250 * time.Millisecond, 10 * time.Second
 	synctest.Test(t, func(*testing.T) {
@@ -55,8 +55,8 @@ func (f flood) run(t *testing.T, prepare ...func(*Gate)) (cores float64, refused
 						continue
 					}
 					mu.Lock()
-					if asked > slack+time.Second {
-						longest = max(longest, s.now()-asked)
+					if waited := s.now() - asked; asked > slack+time.Second || waited > maxReadWait {
+						longest = max(longest, waited)
 					}
 					mu.Unlock()
 					time.Sleep(f.cost)
