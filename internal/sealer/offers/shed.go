@@ -25,6 +25,7 @@ func MostParts(cores int, memoryBytes int64) int {
 
 // A late seal leaves the nodes less time for their offers, so more are dropped, which makes the next seal later still. The room
 // therefore shrinks by lateFactor at each late seal, down to leastParts, and grows by timelyFactor at the others.
+// A late one counts only if either of the two before was late too, since any short stall and each change of leader makes one.
 const leastParts, lateFactor, timelyFactor = 10_240, 0.7, 1.1
 
 // Room returns how many parts may wait, of most, after a seal that was proposed late or not.
@@ -36,12 +37,12 @@ func (b *Book) Room(most int, late bool) int {
 	if b.room == 0 {
 		b.room = float64(most)
 	}
-	if late {
+	if late && (b.wasLate[0] || b.wasLate[1]) {
 		b.room = lateFactor * min(b.room, float64(waiting))
 	} else {
 		b.room *= timelyFactor
 	}
-	b.room = min(max(b.room, leastParts), float64(most))
+	b.room, b.wasLate = min(max(b.room, leastParts), float64(most)), [2]bool{late, b.wasLate[0]}
 	return int(b.room)
 }
 
@@ -52,7 +53,8 @@ const mostStep = 0.11
 const witnessPart = 4
 
 type shedding struct {
-	room float64
+	room    float64
+	wasLate [2]bool // the last seals, newest first
 	// everywhere holds for all nodes. One that lists more than its share of the limit has its own as well, so a liar harms only its own shards.
 	everywhere admitted
 	atNode     map[wire.Peer]admitted

@@ -193,6 +193,12 @@ func TestT11TheRoomFollowsHowLateTheSealsAre(t *testing.T) {
 		}
 		return room
 	}
+	for range 3 {
+		if lone, after := seals(1, true), seals(2, false); lone != most || after != most {
+			t.Errorf("a lone late seal left room for %d, and then %d, of %d", lone, after, most)
+		}
+	}
+	seals(1, true)
 	if timely, first, sixth, again := seals(1, false), seals(1, true), seals(5, true), seals(30, false); timely != most || first >= 60_000 || sixth != leastParts || again != most {
 		t.Errorf("with 60,000 parts and time for %d, the room was %d, then %d after a late seal, %d after six, and %d after 30 timely ones", most, timely, first, sixth, again)
 	}

@@ -168,12 +168,18 @@ func TestT11ALateLeaderShedsWhatATimelyOneTakes(t *testing.T) {
 			backlog.Parts[i] = wire.WaitingPart{Here: 1, Total: 1, Work: 1, Places: 1}
 			binary.BigEndian.PutUint16(backlog.Parts[i].Fingerprint[:], uint16(i))
 		}
-		s.p.HearReport(s.Node(s.Shards[0].Primary), &wire.Report{Backlog: backlog})
 		if s.dueAt = s.Time; late {
 			s.dueAt -= s.Settings.SealGap() / 3
 		}
-		if s.tick(cadence.Beat); (s.turns.Shed > 0) != late {
-			t.Errorf("with late=%t, it sheds %d of %d", late, s.turns.Shed, wire.ShedParts)
+		for _, want := range []bool{false, late} {
+			s.p.HearReport(s.Node(s.Shards[0].Primary), &wire.Report{Backlog: backlog})
+			seal := s.tick(cadence.Beat)
+			if (s.turns.Shed > 0) != want {
+				t.Errorf("with late=%t, it sheds %d of %d in epoch %d", late, s.turns.Shed, wire.ShedParts, seal.Epoch)
+			}
+			effects := s.Apply(&ledger.Entry{Seal: seal})
+			s.p.Follow(s.Ledger)
+			s.p.Applied(seal, effects.Sealed)
 		}
 	}
 }
