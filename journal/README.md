@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (45)
+## Bugs: open (46)
 
 ### Lost data
 
@@ -47,6 +47,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An idle watch makes several requests an epoch](bugs/idle-watch-repeats-its-request.md)
 - [On a slow uplink, a transaction within the limits is refused](bugs/large-txn-fails-on-a-slow-uplink.md)
 - [Two-core sealers took under half of 10,000 transactions a second, and a sudden load reaches the leader whole](bugs/leader-sheds-transactions.md)
+- [After a power cut, a lightly loaded node leads nothing for as long as a loaded one](bugs/light-load-waits-for-the-rush.md)
 - [With fsyncs of 0.7 to 0.8 s, transactions that share no key are refused as conflicts](bugs/lone-txns-fail-on-slow-disks.md)
 - [After one pause of a node, a light Go client's refusals take twice as long](bugs/one-pause-marks-link-slow.md)
 - [A node that is out of inodes keeps saying that it has room](bugs/out-of-inodes-flaps.md)

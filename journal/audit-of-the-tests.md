@@ -235,3 +235,12 @@ No test of `internal/archivist` or `internal/sys/bucket` lost a line, beyond a f
 | Reads beside a slow primary must pass, and a harder case is the known failure | Stricter |
 | The gate's floods ignore waits in their first second | Eased, since nothing bounded those. The limit of 0.1 s holds for them again, and the test passes. That four floods now expect refusals is the new rule |
 | The known failure of reads that wait in the client was replaced | It is back, since [the fix was undone](bugs/burst-of-reads-is-shed.md). The two tests of that fix went with it |
+
+## The rushed start and the one delay
+
+| Change | Verdict |
+|---|---|
+| `TestLargeShardsLeaveOnlyANodeThatStaysSlow` allowed two primaries to stay, and had four slow epochs in five | Eased without need. It has its three old cases and its old assertion again, with a delay of 1.1 s in place of the bit. With 1.5 s, two slow epochs now move all of a node's large shards, which is the new policy |
+| `TestKnownALostMachineMakesNoWriteLateBesideABusyOne` has slow copies | Sound. The bug stays open, and the test has the same limit under a harder fault. The plain test beside it is new. Nothing judges the first 6 s of instant copies any more, where the old form was expected to fail |
+| The manual's "a large node takes writes first" after a power cut | Weaker under load, since no write is taken for up to 40 s. [That is a recorded cost](rushed-start.md#what-it-costs), and no fix. It also [hits light loads](bugs/light-load-waits-for-the-rush.md) |
+| A check hashes several pages together | `TestWrongRowsAreFound` fails if only a group's first or last page is compared, or if the last group is left out |

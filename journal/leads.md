@@ -139,3 +139,8 @@ At 06f703a5, 87 of the 89 scripts for lost data and wrong answers that had been 
 
 - The script of [a missing table](bugs/lost-table-costs-a-whole-volume.md) showed its bug in three runs of three, and in two of two with 17d23150. An archive with one core and 160 MB lacked one table of its index, and proved none of 32 records 8 s after its start. With that table zeroed it proved 23. The index is pulled again from the objects, so it may only have needed longer. Nobody has waited to see.
 - A second `recovery-key appoint` straight after the first exits with 4, and says that another sealer is being replaced or added. That was not compared with 17d23150.
+
+## From testing the rushed start and the one delay
+
+- In the planner's model, a node of 17d23150 that sets its bit `Behind` for two epochs loses all its large shards, since that counts as a delay of 3 s. It used to keep them through four. That could move many primaries while the sealers are upgraded and loaded nodes are not. A real upgrade at 750 writes a second for each core, with 12 shards, made no write late.
+- `SearchedInVain` is one flag for all shards. While one shard stays busy, a read of another whose holders have all changed asks no other nodes in its later rounds, and depends on the seeds' turn and a new map. That was only read.

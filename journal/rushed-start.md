@@ -49,7 +49,7 @@ A node **rushes** from its start for as long as some check is vital, and for 40 
 
 - So a node that restarts alone hardly rushes, and one that is slower than its peers stops when they have finished.
 - Reads keep 8% of what the process gets, where they had 30%. That holds only while the checks lack their share, so a node with cores to spare refuses nothing for it.
-- A node that is offered 250 writes a second for each core leads no shard meanwhile. One with less still takes writes at once.
+- A node that is offered 250 writes a second for each core leads no shard meanwhile. One with less is meant to take writes at once, but [a backlog counts too](bugs/light-load-waits-for-the-rush.md).
 - The limit of 40 s is for nodes whose checks wait for the disk, and take minutes.
 
 **The load is judged by what is offered.** We first went by the time that batches took, as the old rule did. A node that leads nothing is not busy, so it then took all its shards at once.
@@ -89,4 +89,4 @@ The old rule had 100% of the reads late after 80 s, with 40% of each core taken.
 ## What it costs
 
 A loaded registry takes no write at all for 20 to 30 s after a power cut, where its first shards came back after 10 and its last after 40. Publishers give up after about 20 s, so more writes are refused in that time.
-A lightly loaded one takes writes to its large shards up to four seconds later.
+A lightly loaded one takes writes to its large shards four seconds later, or far more if publishers have gathered many.

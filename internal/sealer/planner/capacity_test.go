@@ -393,19 +393,22 @@ func TestCachesKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
 
 func TestLargeShardsLeaveOnlyANodeThatStaysSlow(t *testing.T) {
 	t.Parallel()
+	const justBehind = 1.1
 	for _, c := range []struct {
 		slowEpochs, everyEpochs uint64
 		leave                   bool
-	}{{4, 20, false}, {20, 20, true}, {4, 5, true}} {
+	}{{4, 20, false}, {20, 20, true}, {3, 5, true}} {
 		w, _ := surgeWorld(t, 0)
-		w.pace = func(p wire.Peer) wire.Pace {
-			slow := p == 1 && w.Epoch%c.everyEpochs < c.slowEpochs
-			return wire.Pace{BusyPercent: uint8(25 + 75*oneIf(slow))}
+		w.delay = func(p wire.Peer) float64 {
+			if p == 1 && w.Epoch%c.everyEpochs < c.slowEpochs {
+				return justBehind
+			}
+			return 0.25
 		}
 		for i := range w.loads {
 			w.loads[i].Bytes *= 2
 		}
-		if w.run(30); w.leads(1) <= 2 != c.leave || w.counts[ledger.Prefer] > 0 != c.leave {
+		if w.run(30); w.leads(1) == 0 != c.leave || w.counts[ledger.Prefer] > 0 != c.leave {
 			t.Errorf("%+v: %d primaries moved, and the node has %d left", c, w.counts[ledger.Prefer], w.leads(1))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -196,6 +197,35 @@ func TestAfterAPowerCutALoadedNodeLeadsOnlyWhenItsRushIsOver(t *testing.T) {
 			c.finish()
 		})
 	}
+}
+
+// Publishers of 150 writes a second have gathered those of 20 s, and send each only once.
+func TestKnownAfterAPowerCutALightlyLoadedNodeLeadsAtOnce(t *testing.T) {
+	const gathered, limit = 150 * 20, 6 * time.Second
+	l := oneShard
+	l.nodes = 5
+	c := oneCoreNodes(t, l)
+	c.put(keyName(1))
+	generation, first := c.shard().Generation, c.nodes[0]
+	for _, p := range c.nodes[:3] {
+		p.stop()
+	}
+	first.CheckTime = 30 * time.Second
+	first.resume()
+	began := c.Now()
+	c.Run(time.Second / 2)
+	for range gathered {
+		c.submit(first.ID, c.randomWrite())
+	}
+	c.Run(time.Second / 2)
+	c.nodes[1].resume()
+	c.nodes[2].resume()
+	c.await("a grant", func() bool { return c.shard().Generation > generation })
+	var shown error
+	if took := c.Now() - began; took > limit {
+		shown = fmt.Errorf("the shard had no primary for %v", took)
+	}
+	known.Bug(t, "light-load-waits-for-the-rush", shown)
 }
 
 func TestAShardIsHandedBackOnlyAfterItsCheck(t *testing.T) {
