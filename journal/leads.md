@@ -144,3 +144,10 @@ At 06f703a5, 87 of the 89 scripts for lost data and wrong answers that had been 
 
 - In the planner's model, a node of 17d23150 that sets its bit `Behind` for two epochs loses all its large shards, since that counts as a delay of 3 s. It used to keep them through four. That could move many primaries while the sealers are upgraded and loaded nodes are not. A real upgrade at 750 writes a second for each core, with 12 shards, made no write late.
 - `SearchedInVain` is one flag for all shards. While one shard stays busy, a read of another whose holders have all changed asks no other nodes in its later rounds, and depends on the seeds' turn and a new map. That was only read.
+
+## Reads beside full nodes
+
+- A TypeScript `range` beside full nodes failed with `unavailable` in three of four tries, once after only 0.6 s. Two of those were on the nodes of d1e90294. The Go client's ranges all passed.
+- Beside a flood, 28 to 29% of curl's reads were refused, against 12% with d1e90294. Nodes now refuse what they kept waiting, and curl sits out no pause.
+- A referral names the members when the owner and its neighbours are dead, and busy members refuse. The cache could fetch that page itself.
+- Nobody has tried referrals behind a CDN, or while a cached shard splits.
