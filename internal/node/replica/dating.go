@@ -35,8 +35,7 @@ type dating struct {
 	// plainAhead is how many more plain writes go before the kept ones, which are next once keptNext is set.
 	plainAhead int
 	keptNext   bool
-	// Kept writes have given way to parts in so many rounds, and do so until the epoch restsUntil.
-	gaveWay    int
+	// Kept writes give way to waiting parts until the epoch restsUntil.
 	restsUntil uint64
 }
 
@@ -75,7 +74,7 @@ func (r *Replica) timeDated(b *Batch) {
 // nextDate returns the date of the next batch or zero, and whether it can have the parts that are due.
 // It puts off the writes that no batch of this epoch can have.
 func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
-	d, next, pending := &r.dating, r.epoch+1, r.pendingDate()
+	d, pending := &r.dating, r.pendingDate()
 	if r.PlainGoesFirst() {
 		return 0, false
 	}
@@ -83,20 +82,14 @@ func (r *Replica) nextDate(partsDue bool) (date uint64, withParts bool) {
 		r.plain.putOffAll()
 	}
 	date = max(pending, r.likelyDate(), r.keys.date)
-	if partsDue && date > r.offerEpoch() && d.gaveWay < partRounds {
-		d.restsUntil = next
-	}
 	// Another date would keep the plain writes waiting for longer.
-	if r.epoch < d.restsUntil || pending != 0 && date > pending && r.plain.laterBytes > 0 {
+	if r.epoch < d.restsUntil && len(r.parts.waiting) > 0 || pending != 0 && date > pending && r.plain.laterBytes > 0 {
 		r.kept.putOffAll()
 	}
 	if r.kept.bytes == 0 {
 		date = pending
 	}
-	if date, withParts = r.dateOfParts(date, partsDue); withParts && r.epoch < d.restsUntil && r.kept.laterBytes > 0 {
-		d.gaveWay++
-	}
-	return date, withParts
+	return r.dateOfParts(date, partsDue)
 }
 
 // offerEpoch returns the one that the parts would be offered for.
@@ -106,7 +99,11 @@ func (r *Replica) offerEpoch() uint64 {
 }
 
 // dateOfParts is given the date that a batch has without parts. It returns its date, and whether it can have those that are due.
+// If not, no later date is begun until the parts have had their rounds. Steady kept writes would otherwise bar them for good.
 func (r *Replica) dateOfParts(date uint64, due bool) (_ uint64, withParts bool) {
+	if due && date > r.offerEpoch() {
+		r.dating.restsUntil = date - 1 + partRounds
+	}
 	if withParts = due && date <= r.offerEpoch(); withParts && r.offerEpoch() > r.epoch+1 {
 		return r.offerEpoch(), true
 	}
@@ -142,7 +139,7 @@ func (r *Replica) closeKept(b *Batch, proofs *wire.ProofMeter) (size int) {
 	if r.kept.bytes == 0 {
 		return 0 // It is dated only for its parts, or because it follows another.
 	}
-	r.dating.keptNext, r.dating.gaveWay = false, 0
+	r.dating.keptNext = false
 	r.keys.begin(b.Body.Date(), len(r.kept.waiting))
 	claims := r.parts.claims()
 	size, _ = r.closeWrites(b, &r.kept, proofs, func(q queued) bool {

@@ -181,6 +181,8 @@ func (sc *Schedule) CloseBatches(s *shards.Shard) {
 			sc.feed(s, batch)
 		} else if partWork > 0 && (alone || s.IntakeBytes() == 0) {
 			p.expectedSeq = 0 // None of its parts has been called.
+		} else if s.IntakeBytes() == 0 && sc.parts.Due(s, false) {
+			sc.shards.Touch(s) // All its writes were put off, so no batch's end will bring the parts' turn.
 		}
 		if !alone {
 			p.due = s.IntakeBytes() > 0

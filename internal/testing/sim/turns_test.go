@@ -166,6 +166,32 @@ func TestT10WritesToAKeptKeyStarveNoTransaction(t *testing.T) {
 	}
 }
 
+// With such disks a kept write's date lies beyond the next epoch, which is the one that parts are offered for.
+func TestT10SteadyKeptWritesOnASlowShardStarveNoTransaction(t *testing.T) {
+	c := withHistory(scenario(t, usualEpochs(apart)))
+	for _, p := range c.nodes {
+		p.Disk.SyncTime = 440 * time.Millisecond
+	}
+	var kept []*write
+	var txns []*txn
+	for i := range 700 {
+		kept = append(kept, c.newWrite(fmt.Appendf(nil, "k0%d", i)))
+		c.submit(c.current[0].Primary, kept[i])
+		if n := len(txns); i > 100 && i < 550 && i%13 == 0 {
+			txns = append(txns, c.newTxn(putOp(10+n%10), putOp(66+n%10)))
+			c.submitTxn(txns[n])
+		}
+		c.Run(time.Second / 10)
+	}
+	sent := len(txns)
+	if left := slices.DeleteFunc(txns, func(x *txn) bool { return x.epoch != 0 }); len(left)*10 > sent {
+		t.Errorf("%d of %d transactions were not taken", len(left), sent)
+	}
+	if took := c.slowest(kept[100:600]); took > 8*time.Second {
+		t.Errorf("a kept write took %v", took)
+	}
+}
+
 func TestH1ABusyKeptKeyStarvesNoQuietOne(t *testing.T) {
 	l := oneShard
 	l.memoryBytes = 64 << 20
