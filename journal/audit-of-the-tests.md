@@ -244,3 +244,13 @@ No test of `internal/archivist` or `internal/sys/bucket` lost a line, beyond a f
 | `TestKnownALostMachineMakesNoWriteLateBesideABusyOne` has slow copies | Sound. The bug stays open, and the test has the same limit under a harder fault. The plain test beside it is new. Nothing judges the first 6 s of instant copies any more, where the old form was expected to fail |
 | The manual's "a large node takes writes first" after a power cut | Weaker under load, since no write is taken for up to 40 s. [That is a recorded cost](rushed-start.md#what-it-costs), and no fix. It also [hits light loads](bugs/light-load-waits-for-the-rush.md) |
 | A check hashes several pages together | `TestWrongRowsAreFound` fails if only a group's first or last page is compared, or if the last group is left out |
+
+## Transactions and kept history, since d1e90294
+
+| Change | Verdict, by reading |
+|---|---|
+| The known test of 10,000 transactions is a plain one with 12,500 | Stricter. It asks only whether the book sheds, so it cannot show that a leader has time for them |
+| The tests of shedding pass in their limit of 20,480 parts | The same limit and loads as before |
+| "Unchecked" has room for one report, and had room for two offers | The same case, in the new unit |
+| False units are decoded, spoiled and encoded, in the book's tests and the simulation | As strict, with one more case |
+| The rounds' tests take a `Turn` for a flag, and `BenchmarkChoice` is gone | Their assertions are the same, and the benchmark had none |
