@@ -187,8 +187,10 @@ func TestT10SteadyKeptWritesOnASlowShardStarveNoTransaction(t *testing.T) {
 	if left := slices.DeleteFunc(txns, func(x *txn) bool { return x.epoch != 0 }); len(left)*10 > sent {
 		t.Errorf("%d of %d transactions were not taken", len(left), sent)
 	}
-	if took := c.slowest(kept[100:600]); took > 8*time.Second {
-		t.Errorf("a kept write took %v", took)
+	// A shard refuses writes while a batch is overdue, as one with late offers is. Clients send those again.
+	taken := slices.DeleteFunc(kept[100:600], func(w *write) bool { return w.last.Reason == wire.Overloaded })
+	if took := c.slowest(taken); len(taken) < 490 || took > 8*time.Second {
+		t.Errorf("%d of 500 kept writes were taken, in up to %v", len(taken), took)
 	}
 }
 
