@@ -100,7 +100,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (849)
+## Bugs: fixed (850)
 
 ### Lost data
 
@@ -698,6 +698,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a replacement, sealers with old disks took keepers that answered for silent ones](bugs/keepers-that-answer-count-as-silent.md)
 - [An import refused files of a watch that the last release took](bugs/kept-files-cannot-mend-a-copy.md)
 - [On a slow machine, some of 300 writes under a kept prefix ended `refused` with no fault](bugs/kept-writes-spend-patience-in-a-queue.md)
+- [Steady kept writes starved a slow shard's transactions](bugs/kept-writes-starve-transactions.md)
 - [A list with CR line ends and one LF was read as one key](bugs/key-list-with-mixed-line-ends.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
 - [A process outlives the `serve` that was killed](bugs/killed-serve-leaves-orphans.md)

@@ -151,3 +151,8 @@ At 06f703a5, 87 of the 89 scripts for lost data and wrong answers that had been 
 - Beside a flood, 28 to 29% of curl's reads were refused, against 12% with d1e90294. Nodes now refuse what they kept waiting, and curl sits out no pause.
 - A referral names the members when the owner and its neighbours are dead, and busy members refuse. The cache could fetch that page itself.
 - Nobody has tried referrals behind a CDN, or while a cached shard splits.
+
+## Transactions past the nodes' peak
+
+- Three one-core nodes seal all of 15,000 keys of transactions a second, but only 7,700 to 10,500 of 22,000 or 30,000. Release 17d23150 sealed 7,800 to 9,400 in turns with those four runs, so the loss is old. A key then costs the nodes twice as much.
+- A round takes shards with kept writes first. If those fill it, a last call may leave the same plain writes again and again. That was only read.
