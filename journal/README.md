@@ -46,7 +46,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [An idle watch makes several requests an epoch](bugs/idle-watch-repeats-its-request.md)
 - [On a slow uplink, a transaction within the limits is refused](bugs/large-txn-fails-on-a-slow-uplink.md)
-- [Two-core sealers took under half of 10,000 transactions a second, and a sudden load reaches the leader whole](bugs/leader-sheds-transactions.md)
+- [At the full size, transactions beside a hot shard make the leading sealer and all writes late](bugs/leader-sheds-transactions.md)
 - [After a power cut, a lightly loaded node leads nothing for as long as a loaded one](bugs/light-load-waits-for-the-rush.md)
 - [With fsyncs of 0.7 to 0.8 s, transactions that share no key are refused as conflicts](bugs/lone-txns-fail-on-slow-disks.md)
 - [After one pause of a node, a light Go client's refusals take twice as long](bugs/one-pause-marks-link-slow.md)

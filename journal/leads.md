@@ -156,3 +156,10 @@ At 06f703a5, 87 of the 89 scripts for lost data and wrong answers that had been 
 
 - Three one-core nodes seal all of 15,000 keys of transactions a second, but only 7,700 to 10,500 of 22,000 or 30,000. Release 17d23150 sealed 7,800 to 9,400 in turns with those four runs, so the loss is old. A key then costs the nodes twice as much.
 - A round takes shards with kept writes first. If those fill it, a last call may leave the same plain writes again and again. That was only read.
+
+## From the full size
+
+- Seven to twelve seconds after a power cut, five nodes warned that neither a holder nor an archive gave some shard's last sealed cut, for eight shards. The holders were presumably still starting, and every shard came back. Would a node with an archive for those keys have begun a needless rescue?
+- Under overload, two primaries lost a shard for failing to offer the recorder's transactions. Both were honest.
+- After a restart of all machines with no load, about a hundred shards lacked a third copy for a minute, and eight still did after 100 s.
+- A sealer that had been away for a minute logged that it fetched roots "that were damaged or missing". They were only new.

@@ -319,3 +319,5 @@ Of the 40 parts, 39 had been judged when the machines were given back, and none 
 - **The last notice takes 0.3 s** on sealers of two cores, and their leader takes only 4,000 transactions a second.
 - **After a power cut the cores are full** for a minute and a half, with checks, cold pages and a load that does not wait.
 - **A small node costs three times as much on these machines as at home,** even when idle. At 30,000 that alone is about 100 cores.
+
+[The production shape](production-runs.md) has the newest run of the full size, and what stands in the way since.

@@ -45,4 +45,5 @@ without a fault, it kept it during the copies too. That model left out the sende
 A node that is slow with sending large copies also gives up primaries, and a copy comes from the less busy member. On twelve small nodes with one off and two slow, 2% were late in the worst 10 s, from 4.4%, in one run each.
 
 **What is left.** On 24 dense machines that were 60% busy, losing two filled all the others, and 25 to 53% of the writes were late. [The cause there is the lack of cores](../one-delay.md#what-stands-in-the-way), to which the copies add.
+At [the full size](../production-runs.md#the-full-size), destroying two machines made at most 0.2% late under plain writes. Twelve and the leading sealer made 6% late beside a hot shard, and 87% while transactions had already made the registry late.
 No test has the refusals.

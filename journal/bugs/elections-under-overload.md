@@ -15,3 +15,5 @@ Three sealers of 8,192 shards were later put on one core with four busy loops, f
 The full size did have five elections in 25 s under transactions, whose work blocked the leader's loop. [The longest such block](../choice-in-a-job.md) has gone from 0.5 s to 0.16 s, where followers campaign after 0.6 s.
 
 **Test.** `TestSealersGrowPatientWithBusyLeaders` covers the cure for the elections, in the simulation.
+
+In [the production shape](../production-runs.md#the-full-size), a leader that was [late with transactions](leader-sheds-transactions.md) lost its seat with no fault, and so did the next, 3 s later. Roots were 2.7 s apart then. That is no storm, but may be its beginning.

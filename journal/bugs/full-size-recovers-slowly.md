@@ -31,6 +31,8 @@ In [the next run](../full-recovery.md#the-full-size-with-these-changes) 6% of th
 **A loaded node now [finishes its checks before it takes its load](../rushed-start.md).** On 24 nodes of full density, under 1% of the writes were late after 80 s, where that had been 145 s under a somewhat heavier load.
 Those runs also showed that [refused reads swamped the seeds](refused-reads-swamp-the-seeds.md), which gets worse with the size, and that [slow nodes took others' shards](relieved-node-takes-all-shards.md).
 
+**At [the full size](../production-runs.md#the-full-size), plain writes were then in time after 70 s,** in one run. Its transactions had been stopped after 32 s, and 1.8% of kept writes and 6% of reads stayed late.
+
 **With 30,000 nodes,** one run of two still had 11% of its writes late 125 s after a power cut. It left no logs, and has not been repeated. Such nodes have next to nothing to check, so the rush does not help them.
 The seeds may have been the cause, since 40 load machines shared them, but nothing shows that.
 

@@ -35,3 +35,5 @@ Test: `TestTheFirstReadsOfACrowdGoToTheirKeysOwners` shows a part of what is lef
 
 **What is left.** Single half seconds after the fourth second still have up to 5% late reads, on shared cores without IFMA. And there is the crowd: with 200 clients and members at 30% of a core, over half of the reads were late from 4 to 10 s, and up to 1% of the writes were refused. Each of its clients begins at a member, reads at random until it has the strips, and opens up to three connections to each cache.
 [The measurements](../stalling-caches.md#on-a-quiet-machine) have both. While the copy is sent, `bench` also drops the reads beyond 20,000 in one process.
+
+At [the full size](../production-runs.md#the-full-size), with six clients, 91% of the reads were late at 4 s, and some were refused until 20 s. Transactions made the seals late meanwhile, so the start alone is unmeasured there. Later, 0.2% were late on load machines that had their cores.

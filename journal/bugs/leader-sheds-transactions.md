@@ -1,4 +1,4 @@
-# Two-core sealers took under half of 10,000 transactions a second, and a sudden load reaches the leader whole
+# At the full size, transactions beside a hot shard make the leading sealer and all writes late
 State: open
 Kind: broken promise
 Found by: the full size, at `019b64c0`
@@ -13,6 +13,7 @@ Once the leader shed what it had no time for, two cores sealed about 3,600.
 
 **What is left.**
 
-- 10,000 and 25,000 a second have been sealed only with stand-ins for the nodes. The limit is a constant from profiles, and is not timed as the leader runs.
+- [At the full size](../production-runs.md#what-stands-in-the-way), 10,000 a second alone are all sealed, 5% of them late. **But beside plain writes and a hot shard, 1,500 to 3,400 a second made 13 to 68% of the plain writes late.** No test shows that.
+  Late nodes make the leader late, and that makes more nodes late. The leader's limit now shrinks while its seals are late, which `TestT11ALateLeaderShedsWhatATimelyOneTakes` covers, but that is not enough.
 - The first two seals of a sudden load, and those of a new leader, get all of it. They can still be late, and plain writes with them.
 - While the leader sheds, [its share swings](../shedding.md#under-real-overload), and about three quarters of what its limit allows is sealed.

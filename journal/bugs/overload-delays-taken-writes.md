@@ -56,3 +56,5 @@ With eight nodes on those cores, the p99 was 3.54 twice with the wide window. Na
 [On cores of their own](../refusing-reads.md#on-cores-of-their-own) the p99 of each 5 s was 2.7 to 3.8 s, so this is not whole either.
 
 Test: `TestKnownAnOverloadedNodeThatSlowsDownAnswersInTime` shows it in the model, every time.
+
+At [the full size](../production-runs.md#the-full-size), with about three times the load that was in time, two thirds of the writes that were sealed were late, the slowest after 37 s. Publishers whose keys lay on few nodes lost most of their writes.
