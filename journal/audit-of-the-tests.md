@@ -254,3 +254,12 @@ No test of `internal/archivist` or `internal/sys/bucket` lost a line, beyond a f
 | "Unchecked" has room for one report, and had room for two offers | The same case, in the new unit |
 | False units are decoded, spoiled and encoded, in the book's tests and the simulation | As strict, with one more case |
 | The rounds' tests take a `Turn` for a flag, and `BenchmarkChoice` is gone | Their assertions are the same, and the benchmark had none |
+
+## The tests that followed the testers' fixes of the speed work
+
+| Change | Verdict |
+|---|---|
+| Both tests of T11's room now need a second late seal | As strict. Each also asserts that a lone late seal sheds nothing |
+| The TypeScript watcher over a gap starts an epoch earlier | Stricter, since it now always meets its gap |
+| Two TypeScript tests of deadlines count turns in place of real time | Their bodies and assertions are unchanged |
+| The two tests of the shedding client are gone | Their rule is gone, and the expected failure that they had replaced is back |

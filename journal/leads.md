@@ -163,3 +163,4 @@ At 06f703a5, 87 of the 89 scripts for lost data and wrong answers that had been 
 - Under overload, two primaries lost a shard for failing to offer the recorder's transactions. Both were honest.
 - After a restart of all machines with no load, about a hundred shards lacked a third copy for a minute, and eight still did after 100 s.
 - A sealer that had been away for a minute logged that it fetched roots "that were damaged or missing". They were only new.
+- On a busy machine, four publishers' mixed overload with paused sealers sealed only 500 to 1,200 of 16,000 transaction keys a second. The release was not compared.

@@ -101,12 +101,12 @@ Its backup was at most 3.5 s old, but for 14 s in the power cut. It was whole on
 
 ## What stands in the way
 
-**Transactions wait for the leader, and the leader for them.** A node makes its offers only once it has the last seal's notice. With a hot range, some tens of nodes are late in each round, which drops a third or more of the transactions.
+**Transactions wait for the leader, and the leader for them.** This is our reading of the logs. A node makes its offers only once it has the last seal's notice. With a hot range, some tens of nodes are late in each round, which drops a third or more of the transactions.
 The leader must subtract their other parts before it proposes, so the notice comes at 0.5 s and not 0.14. All nodes are then late, more is dropped, and plain writes miss their seals with the offers.
-It began within 4 s whenever the transactions were started again at their full rate, and ended within 10 s when they stopped.
+It began within 4 s whenever the transactions were started again at their full rate, and ended within 15 s when they stopped.
 
-The leader's machine was 75 to 82% busy, of which its process had about 115% of a core. That profile is flat: the checks of cuts and offers took 16%, decoding 12%, the collector 10%, the choice 9%, and the transport most of the rest.
-Its floor is 165 ms of checks an epoch and 45 us for each dropped offer, or about 0.45 cores here. Each epoch's share falls in its last half second, when the two cores also carry the tunnels.
+The leader's machine was 75 to 82% busy, of which its process had about 115% of a core. That profile is flat: the checks of cuts and offers took 16%, decoding 12%, the collector 10%, the choice 9%, and the transport and the loop most of the rest.
+Its floor is 165 ms of checks an epoch and 45 us for each dropped offer, or about 0.4 cores here. Each epoch's share falls in its last half second, when the two cores also carry the tunnels.
 
 | Tried | Result |
 |---|---|
