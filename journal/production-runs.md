@@ -123,3 +123,8 @@ We did not try sealers with more cores, nor offers that need not wait for the no
 - **A twentieth of the machines costs 6%, where 3% is the target.** Nothing was late beyond 2% until the copies had filled the others, and the returning machines' checks then came on top.
 
 We did not run 30,000 nodes, a restore from the bucket, or archives for all keys.
+
+## 30,000 nodes
+
+This question was written before the machines started. One earlier run of two had not recovered 125 s after a power cut, and left no logs. [Refused reads no longer go to the seeds](bugs/refused-reads-swamp-the-seeds.md), which may have been the cause.
+Are writes now in time within 60 s of a power cut everywhere, at 200,000 a second? That effect grows with the number of nodes, so a smaller run cannot tell.
