@@ -1013,6 +1013,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [What the copy of a lost node's shards costs](copying-a-shard.md)
 - [What the fixes since 4e21f80 cost](cost-of-the-fixes.md)
 - [What keepers, typed batches and transactions cost a plain write](cost-of-the-redesigns.md)
+- [What the work on speed cost](cost-of-the-speed-work.md)
 - [A crowd's reads, and its credit](crowd-reads.md)
 - [What was left in the curve, and what its memory is worth](curve-costs.md)
 - [The curve kernel](curve-kernel.md)
