@@ -122,9 +122,21 @@ We did not try sealers with more cores, nor offers that need not wait for the no
 - **In overload, a publisher whose keys lie on one node is a heavy one there,** however light it is in the registry. So kept prefixes and the hot range lost most of their writes, which on 24 nodes they did not.
 - **A twentieth of the machines costs 6%, where 3% is the target.** Nothing was late beyond 2% until the copies had filled the others, and the returning machines' checks then came on top.
 
-We did not run 30,000 nodes, a restore from the bucket, or archives for all keys.
+We did not run a restore from the bucket, or archives for all keys.
 
 ## 30,000 nodes
 
 This question was written before the machines started. One earlier run of two had not recovered 125 s after a power cut, and left no logs. [Refused reads no longer go to the seeds](bugs/refused-reads-swamp-the-seeds.md), which may have been the cause.
 Are writes now in time within 60 s of a power cut everywhere, at 200,000 a second? That effect grows with the number of nodes, so a smaller run cannot tell.
+
+We ran `c2c9b3ac` twice, on 150 machines of six cores, with seven sealers and 24 load machines of six. Each load machine wrote to every shard. The hosts took a tenth of the servers' time, and over a quarter from a tenth of them.
+**The first run was our slip.** We gave the load 6 s to get ready, and 21 of its 24 parts refused to start late. That showed only after the cut, so it had an eighth of the load.
+
+| Sealed a second | Before the cut | Cores in the nodes | After the start that followed a power cut |
+|--:|---|--:|---|
+| 25,500 | No late write, and 0.15% late reads | 126 | Writes in time after 40 s, but for 15% late in one later stretch of 10 s |
+| 203,000 | 0.05% of writes and **10% of reads** late | 223 | The first root after 18 s, and the first writes after about 30. **47% late at 50 s, 5% at 70 s, and 12% at 100 s,** when the load ended |
+
+No answer was wrong. **The target of 60 s is missed, and what remains is in some clients.** From 64 s on, 21 of the 24 load machines had at most 0.1% of their writes late, and the leader's seals were on time.
+The others had 4, 12 and 91% late. The last lost 37% of its time, was half idle, saw roots up to 10 s apart, and still had writes from before the cut, 111 s old. It had been in time before the cut.
+We did not find out what keeps a starved client in that state. The earlier runs' slowest writes also grew with the time since the cut, so this is probably their cause too.

@@ -33,7 +33,7 @@ Those runs also showed that [refused reads swamped the seeds](refused-reads-swam
 
 **At [the full size](../production-runs.md#the-full-size), plain writes were then in time after 70 s,** in one run. Its transactions had been stopped after 32 s, and 1.8% of kept writes and 6% of reads stayed late.
 
-**With 30,000 nodes,** one run of two still had 11% of its writes late 125 s after a power cut. It left no logs, and has not been repeated. Such nodes have next to nothing to check, so the rush does not help them.
-The seeds may have been the cause, since 40 load machines shared them, but nothing shows that.
+**With 30,000 nodes,** one run of two still had 11% of its writes late 125 s after a power cut. It left no logs. Such nodes have next to nothing to check, so the rush does not help them.
+[A run with the seeds spared](../production-runs.md#30000-nodes) still had 12% late after 100 s. The servers had recovered by 64 s. The late writes were those of three clients of 24, and the worst of them had lost over a third of its CPU. That cause is not found, and has no test.
 
 **What is left.** A replica is no copy until all its pages are hashed, so the slower machines have three copies over 30 s after their return. `TestKnownAFullNodeIsACopyAgainThirtySecondsAfterItsReturn` shows that in the simulation, with the measured times.
